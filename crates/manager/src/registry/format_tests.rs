@@ -133,6 +133,7 @@ fn server_entry() -> ServerEntry {
         domain_revision: 9,
         intent: Intent::Abandon,
         is_given_up: true,
+        awaits_key: false,
         maintenance_until: Some(10),
         address: Some("c".into()),
         relocations: 3,

@@ -69,7 +69,7 @@ impl Registry {
                 known.domain.starts_with(UNNAMED) && !enrolment.domain.starts_with(UNNAMED)
                     || known.domain_revision < enrolment.domain_revision
             }
-            Some(known) => is_unused && !self.is_registered(&known.key),
+            Some(known) => is_unused && (known.awaits_key || !self.is_registered(&known.key)),
         }
     }
 
@@ -81,6 +81,9 @@ impl Registry {
             domain,
             domain_revision,
         } = (**enrolment).clone();
+        if self.servers.get(&server).is_some_and(|it| it.awaits_key) {
+            self.restore_server_key(server, key);
+        }
         let address = address.into();
         self.adopt_server(&Endpoint {
             server,

@@ -131,6 +131,7 @@ impl Registry {
     pub(crate) fn set_intent(&mut self, id: ServerId, intent: Intent) {
         let entry = self.state.servers.edit(&id);
         entry.intent = intent;
+        entry.awaits_key &= intent != Intent::Abandon;
         entry.is_given_up &= intent == Intent::Abandon;
     }
 
@@ -231,6 +232,7 @@ impl Registry {
         let entry = self.state.servers.edit(&server);
         let old = std::mem::replace(&mut entry.key, key);
         let name = entry.name.clone();
+        entry.awaits_key = false;
 
         if old == unusable_key(server) {
             self.principals.remove(&old);
@@ -247,6 +249,32 @@ impl Registry {
     pub(crate) fn revoke_server(&mut self, server: ServerId) {
         self.change_server_key(server, unusable_key(server));
         self.set_intent(server, Intent::Abandon);
+    }
+
+    /// The same until the server [shows](Self::restore_server_key) a key that a lost manager has given it,
+    /// or an admin revokes or removes it.
+    pub(crate) fn await_server_key(&mut self, server: ServerId) {
+        self.revoke_server(server);
+        self.state.servers.edit(&server).awaits_key = true;
+    }
+
+    pub(crate) fn restore_server_key(&mut self, server: ServerId, key: PublicKey) {
+        audit!(
+            WARN,
+            server = self.server_name(server),
+            "a server has shown its newer key"
+        );
+        self.change_server_key(server, key);
+        // One that has no shard may have been removed for a reason.
+        let has_shards = self.shards_of(server).next().is_some();
+        self.set_intent(
+            server,
+            if has_shards {
+                Intent::Keep
+            } else {
+                Intent::Drain
+            },
+        );
     }
 
     pub(crate) fn is_revoked(&self, server: ServerId) -> bool {

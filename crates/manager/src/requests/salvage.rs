@@ -18,7 +18,7 @@ pub(crate) fn salvage(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume_to_change(name)?;
+    let id = registry.find_volume(name)?;
     if liveness.expects_servers(registry) {
         let message = "the manager has just started, and servers may be on their way back";
         return Err(
@@ -42,7 +42,9 @@ pub(crate) fn salvage(
     let servers = Vec::from_iter(missing.iter().map(|it| registry.server_name(it.1)));
     let servers = names::list(servers.iter().map(String::as_str));
     if !force {
-        let risk = if volume.is_idle() {
+        let risk = if registry.volumes[&id].needs_relearning {
+            "without them, any write since the manager's back-up may be lost"
+        } else if volume.is_idle() {
             "it holds no writes, so none can be lost"
         } else if missing.len() <= 2 * volume.code.faults() {
             "without them, the writes since its last commit are kept only if no other server lies"

@@ -152,6 +152,42 @@ fn revoking_servers_is_no_consent_to_close_a_log_without_them() {
     assert_eq!(take_over_and_read(&mut world), [1, 2]);
 }
 
+#[test]
+fn a_close_waits_for_servers_whose_new_keys_a_restored_manager_lacks() {
+    for is_revoked in [false, true] {
+        let mut world = World::with_volume(6);
+        let backup = world.manager.copy();
+        for index in 2..5 {
+            world.kill(index);
+            let (name, new) = (format!("s{index}"), key(&format!("new {index}")));
+            (world.manager.change_key(&name, new.public(), world.now)).unwrap();
+            world.servers[index].key = new;
+            world.start(index);
+            world.wait_ok();
+        }
+        world.write(A, "v", 4096, 4096, 2).unwrap();
+        world.kill_host(A);
+        (2..4).for_each(|index| world.kill(index));
+        world.start_manager_on(backup, Provenance::Backup);
+        world.run_until(|world| world.resume(true).is_ok());
+        (2..4).for_each(|index| world.add_server(&format!("rack-{index}")));
+        assert_the_close_waits(&mut world);
+        let status = world.status();
+        let mut remarks = status.reasons.iter().chain(&status.notes);
+        assert!(remarks.any(|it| it == "s2 has been revoked"));
+
+        if is_revoked {
+            let (who, force) = ("s2".into(), true);
+            world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        }
+        (2..4).for_each(|index| world.start(index));
+        world.run(10 * SECOND);
+        assert_eq!(take_over_and_read(&mut world), [1, 2]);
+        let views = world.server_views();
+        assert_eq!(views.iter().any(|it| it.name == "s2" && it.up), !is_revoked);
+    }
+}
+
 fn salvage(world: &mut World, force: bool) -> Result<(), RefusalKind> {
     let name = "v".into();
     (world.admin(AdminRequest::SalvageVolume { name, force })).map(drop)
@@ -231,27 +267,35 @@ fn consent_to_a_salvage_does_not_cover_the_next_log() {
 
 #[test]
 fn committed_data_outlives_all_the_servers_of_the_log() {
-    let mut world = World::new(12);
-    for (name, servers) in [("neighbour", 0..6), ("v", 6..12)] {
-        let others = (0..12).filter(|it| !servers.contains(it));
-        others.clone().for_each(|index| world.kill(index));
-        world.create(name, 4 * MIB).unwrap();
-        others.for_each(|index| world.start(index));
-        world.run(2 * SECOND);
-    }
-    for name in ["neighbour", "v"] {
-        world.attach(A, name, false).unwrap();
-        world.open(A, name);
-    }
-    world.write(A, "v", 0, 4096, 1).unwrap();
-    world.commit(A, "v");
-    world.kill_host(A);
+    for is_restored in [false, true] {
+        let mut world = World::new(12);
+        for (name, servers) in [("neighbour", 0..6), ("v", 6..12)] {
+            let others = (0..12).filter(|it| !servers.contains(it));
+            others.clone().for_each(|index| world.kill(index));
+            world.create(name, 4 * MIB).unwrap();
+            others.for_each(|index| world.start(index));
+            world.run(2 * SECOND);
+        }
+        for name in ["neighbour", "v"] {
+            world.attach(A, name, false).unwrap();
+            world.open(A, name);
+        }
+        world.write(A, "v", 0, 4096, 1).unwrap();
+        world.commit(A, "v");
+        world.kill_host(A);
 
-    let (log, group) = (world.log_of("v"), world.group_of("v"));
-    assert!(group.iter().all(|it| !log.contains(it)));
-    log.into_iter().for_each(|index| world.kill(index));
-    world.restart_manager();
-    assert_the_close_waits(&mut world);
-    salvage(&mut world, true).unwrap();
-    assert_eq!(take_over_and_read(&mut world), [1, 0]);
+        let (log, group) = (world.log_of("v"), world.group_of("v"));
+        assert!(group.iter().all(|it| !log.contains(it)));
+        log.into_iter().for_each(|index| world.kill(index));
+        if is_restored {
+            world.start_manager_on(world.manager.copy(), Provenance::Backup);
+            world.run_until(|world| world.resume(true).is_ok());
+        } else {
+            world.restart_manager();
+        }
+        assert_the_close_waits(&mut world);
+        salvage(&mut world, true).unwrap();
+        world.run(10 * SECOND);
+        assert_eq!(take_over_and_read(&mut world), [1, 0]);
+    }
 }
