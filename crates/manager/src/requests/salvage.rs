@@ -18,7 +18,9 @@ pub(crate) fn salvage(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
+    // A restored manager cannot relearn the volume from such a log either, so this does not wait for that.
     let id = registry.find_volume(name)?;
+    registry.check_name_is_confirmed(id)?;
     if liveness.expects_servers(registry) {
         let message = "the manager has just started, and servers may be on their way back";
         return Err(
