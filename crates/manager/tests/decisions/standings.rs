@@ -289,6 +289,7 @@ fn committed_data_outlives_all_the_servers_of_the_log() {
         log.into_iter().for_each(|index| world.kill(index));
         if is_restored {
             world.start_manager_on(world.manager.copy(), Provenance::Backup);
+            world.vouch_for("manager");
             world.run_until(|world| world.resume(true).is_ok());
         } else {
             world.restart_manager();
