@@ -974,10 +974,11 @@ def two_f(c):
             with c.paused(*gone[: c.f]):
                 c.spoil_disks(["s0"], how)
                 c.hung(c.pieces(c.attached, end=0.5), patience=3)
-            # Holders go first, so that sharers that hang do not hide them.
             claim = f"s0 is back with an {how} disk, and f others stay down"
-            for who, users in ("holders", c.sole_writers()), ("sharers", c.sharers()):
-                c.must_end("P11", f"{claim}; {who}", c.pieces(users) + c.some_writes(users))
+            c.must_end("P11", f"{claim}; holders", c.pieces(c.sole_writers()) + c.some_writes(c.sole_writers()))
+            # Sharers need a close, which has no quorum now.
+            c.hung(shared := c.pieces(c.sharers()) + c.some_writes(c.sharers()), patience=3)
+        c.must_end("P11", "those are back; sharers", shared)
         c.must_end("P11", "those are back too")
         c.heal()
         with c.dead(*gone):
