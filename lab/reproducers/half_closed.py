@@ -3,23 +3,28 @@
 
 NBD allows that. No connection has come since its own, so it has no successor, and the write must be made. The gateway is
 paused meanwhile, so that it finds the hang-up together with the write.
+
+With `beside`, another connection has come and read meanwhile. With `many`, there are more writes than the gateway reads at once.
 """
 
 from rig import *
 
 DISCONNECT = 2
+WRITES, DATA = (1100, b"B" * 4) if "many" in sys.argv else (1, b"B" * 4096)
 
 with Cluster(tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
 
     guest = Nbd(uri)
+    if "beside" in sys.argv:
+        Nbd(uri).read(0, 4)
     c.pause("g0")
-    guest.s.sendall(Nbd.head(WRITE, 0, 4096) + b"B" * 4096 + Nbd.head(DISCONNECT, 0, 0))
+    guest.s.sendall(b"".join(Nbd.head(WRITE, 0, len(DATA), it) + DATA for it in range(WRITES)) + Nbd.head(DISCONNECT, 0, 0))
     guest.s.shutdown(socket.SHUT_WR)
     c.resume("g0")
     try:
-        is_made = guest.reply()[0] == 0 and Nbd(uri).read(0, 4) == b"BBBB"
+        is_made = all(guest.reply()[0] == 0 for _ in range(WRITES)) and Nbd(uri).read(0, 4) == b"BBBB"
     except (EOFError, ConnectionError):
         is_made = False
     verdict(not is_made, "the write of a client that is still listening was dropped")

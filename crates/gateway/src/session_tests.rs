@@ -1,5 +1,6 @@
 //! What sessions do when their attachment ends, when they move, and on full disks. The test plays the watcher and the disk.
 
+mod endings;
 mod sharers;
 
 use std::io::{Read, Write};
