@@ -55,8 +55,10 @@ impl Capability {
         })
     }
 
-    pub(crate) fn check_all(capabilities: &[VolumeCapability]) -> Result<()> {
-        (capabilities.iter()).try_for_each(|it| Self::check(Some(it)).map(drop))
+    pub(crate) fn check_all(capabilities: &[VolumeCapability]) -> Result<Vec<Self>> {
+        (capabilities.iter())
+            .map(|it| Self::check(Some(it)))
+            .collect()
     }
 }
 

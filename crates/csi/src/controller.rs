@@ -10,7 +10,7 @@ use crate::api::{Api, found};
 use crate::capability::{Capability, size_in};
 use crate::locks::Locks;
 use crate::spec::*;
-use crate::{ApiOptions, Result, names};
+use crate::{ApiOptions, Result, file_system, names};
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 const BLOCK_BYTES: u32 = 4096;
@@ -137,7 +137,11 @@ impl Controller {
         if request.volume_capabilities.is_empty() {
             return Err(names::missing("volume capability"));
         }
-        Capability::check_all(&request.volume_capabilities)?;
+        let capabilities = Capability::check_all(&request.volume_capabilities)?;
+        let min_bytes = match capabilities.iter().all(|it| it.is_block) {
+            true => BLOCK_BYTES.into(),
+            false => file_system::MIN_BYTES,
+        };
         let template = template(&request.parameters)?;
         let range = request.capacity_range.unwrap_or_default();
 
@@ -150,7 +154,7 @@ impl Controller {
         let _lock = self.locks.take(&name)?;
         let size_bytes = match &request.volume_content_source {
             Some(source) => self.create_clone(&name, Source::check(source)?, range)?,
-            None => self.create_empty(&name, template, range)?,
+            None => self.create_empty(&name, template, range, min_bytes)?,
         };
 
         tracing::info!("created {name}");
@@ -166,14 +170,20 @@ impl Controller {
     }
 
     /// Returns the size.
-    fn create_empty(&self, name: &str, template: NewVolume, range: CapacityRange) -> Result<u64> {
+    fn create_empty(
+        &self,
+        name: &str,
+        template: NewVolume,
+        range: CapacityRange,
+        min_bytes: u64,
+    ) -> Result<u64> {
         let block_bytes = u64::from(BLOCK_BYTES);
         let floor_bytes = match (range.required_bytes, range.limit_bytes as u64) {
             (0, 0) => DEFAULT_SIZE_BYTES,
-            (0, limit) => (limit - limit % block_bytes).clamp(block_bytes, DEFAULT_SIZE_BYTES),
+            (0, limit) => (limit - limit % block_bytes).min(DEFAULT_SIZE_BYTES),
             _ => 0,
         };
-        let size_bytes = size_in(range, floor_bytes, BLOCK_BYTES)?;
+        let size_bytes = size_in(range, floor_bytes.max(min_bytes), BLOCK_BYTES)?;
 
         if let Some(old) = found(self.volume(name))? {
             let fits = size_in(range, old.size_bytes, old.block_bytes).ok() == Some(old.size_bytes);
@@ -350,7 +360,7 @@ impl Controller {
 
         let mut response = ValidateVolumeCapabilitiesResponse::default();
         match Capability::check_all(&request.volume_capabilities) {
-            Ok(()) => {
+            Ok(_) => {
                 response
                     .confirmed
                     .get_or_insert_default()

@@ -1,4 +1,7 @@
 //! Recognising, making, mounting and growing file systems.
+//!
+//! On a thin volume any write to a new block may be refused, and the host may die at any moment. So
+//! each step must leave a file system that the next staging can mount.
 
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
@@ -8,8 +11,11 @@ use std::process::Command;
 use tonic::Status;
 
 use crate::Result;
+use crate::device::unmount;
 use crate::programs::{run, run_allowing};
 
+/// Below half of this an ext4 gets no journal, and it gains none as it grows.
+pub(crate) const MIN_BYTES: u64 = 16 << 20;
 const MIN_XFS_BYTES: u64 = 300 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,14 +56,24 @@ impl Kind {
     /// Formats a device that reads as zeros throughout, which therefore need not be written.
     pub(crate) fn make(self, device: &Path) -> Result<()> {
         let options: &[_] = match self {
-            // A small volume would get blocks of 1 KiB, and keep them as it grows.
-            Self::Ext4 => &["-q", "-b4096", "-m0", "-Enodiscard,lazy_journal_init"],
+            // A small volume would get blocks of 1 KiB, and keep them as it grows. With `meta_bg`,
+            // growth moves nothing, and takes effect by its last write.
+            Self::Ext4 => &[
+                "-Ometa_bg,^resize_inode",
+                "-q",
+                "-b4096",
+                "-m0",
+                "-Enodiscard,lazy_journal_init",
+            ],
             Self::Xfs => &["-q", "-K", "-ssize=4096"],
         };
-        run(Command::new(format!("mkfs.{}", self.name()))
-            .args(options)
-            .arg(device))
-        .map(drop)
+        let mut mkfs = Command::new(format!("mkfs.{}", self.name()));
+        let outcome = run(mkfs.args(options).arg(device));
+        if outcome.is_err() {
+            // Only an empty volume is formatted, so the next attempt must find nothing of this one.
+            run(Command::new("blkdiscard").arg("--force").arg(device))?;
+        }
+        outcome.map(drop)
     }
 
     pub(crate) fn mount(
@@ -67,14 +83,20 @@ impl Kind {
         flags: &[String],
         is_read_only: bool,
     ) -> Result<()> {
-        if self == Self::Ext4 && !is_read_only {
-            check_and_grow_ext4(device)?;
-        }
-
         let mut command = mount_command(flags, is_read_only);
         // A clone has its source's UUID.
         command.args((self == Self::Xfs).then_some("-onouuid"));
-        match run(command.args(["-t", self.name()]).args([device, place])) {
+        command.args(["-t", self.name()]).args([device, place]);
+
+        if self == Self::Ext4 && !is_read_only {
+            // `e2fsck` empties a journal even if the replay's writes have failed. The kernel does not.
+            if Ext4::on(device)?.needs_replay {
+                run(&mut command)?;
+                unmount(place)?;
+            }
+            check_and_grow_ext4(device)?;
+        }
+        match run(&mut command) {
             Err(status) if is_read_only => Err(Status::internal(format!(
                 "{}; hint: if the volume was cloned while in use, mount it once for writing, to replay its journal",
                 status.message()
@@ -83,11 +105,27 @@ impl Kind {
         }
     }
 
+    /// A clone may be larger than its source, and nobody asks for its expansion.
+    pub(crate) fn grow_after_mount(self, device: &Path, place: &Path) -> Result<()> {
+        if self == Self::Xfs {
+            return self.grow(device, place);
+        }
+        // This is one that the driver has not made. It is still of use at its old size.
+        let ext4 = Ext4::on(device)?;
+        if ext4.has_room
+            && !ext4.has_meta_bg
+            && let Err(status) = self.grow(device, place)
+        {
+            tracing::warn!("{}", status.message());
+        }
+        Ok(())
+    }
+
     /// Lets the file system that is mounted at `place` fill its device.
     pub(crate) fn grow(self, device: &Path, place: &Path) -> Result<()> {
         match self {
             Self::Ext4 => run(Command::new("resize2fs").arg(device)).map_err(|it| {
-                let hint = "without CAP_SYS_RESOURCE, ext4 grows only when its pods are restarted";
+                let hint = "without CAP_SYS_RESOURCE, ext4 grows only when its pods are restarted, and only if it has `meta_bg`";
                 Status::internal(format!("{}; hint: {hint}", it.message()))
             }),
             Self::Xfs => run(Command::new("xfs_growfs").arg(place)),
@@ -96,21 +134,46 @@ impl Kind {
     }
 }
 
-/// An unmounted ext4 may grow only after a full check, which is too slow to run at every mount.
-fn check_and_grow_ext4(device: &Path) -> Result<()> {
-    let header = run(Command::new("dumpe2fs")
-        .env("LC_ALL", "C")
-        .arg("-h")
-        .arg(device))?;
-    let field =
-        |name| (header.lines()).find_map(|it| it.strip_prefix(name)?.trim().parse::<u64>().ok());
-    let device_bytes = File::open(device)?.seek(SeekFrom::End(0))?;
-    let has_room = (field("Block count:").zip(field("Block size:")))
-        .is_some_and(|(count, size)| count.saturating_mul(size) < device_bytes);
+/// What the superblock of an ext4 says.
+struct Ext4 {
+    needs_replay: bool,
+    has_meta_bg: bool,
+    /// Whether its device is larger.
+    has_room: bool,
+}
 
-    let options = if has_room { "-pf" } else { "-p" };
+impl Ext4 {
+    fn on(device: &Path) -> Result<Self> {
+        let header = run(Command::new("dumpe2fs")
+            .env("LC_ALL", "C")
+            .arg("-h")
+            .arg(device))?;
+        let field = |name| header.lines().find_map(|it| it.strip_prefix(name));
+        let number = |name| field(name)?.trim().parse::<u64>().ok();
+        let features = field("Filesystem features:").unwrap_or_default();
+        let has = |feature| features.split(' ').any(|it| it == feature);
+        let device_bytes = File::open(device)?.seek(SeekFrom::End(0))?;
+        Ok(Self {
+            needs_replay: has("needs_recovery"),
+            has_meta_bg: has("meta_bg"),
+            has_room: (number("Block count:").zip(number("Block size:")))
+                .is_some_and(|(count, size)| count.saturating_mul(size) < device_bytes),
+        })
+    }
+}
+
+/// An unmounted ext4 may grow only after a full check, which is too slow to run at every mount. Such a
+/// growth has no journal, so without `meta_bg` it would leave a broken file system if it were cut short.
+fn check_and_grow_ext4(device: &Path) -> Result<()> {
+    let ext4 = Ext4::on(device)?;
+    if ext4.needs_replay {
+        return Ok(());
+    }
+
+    let is_to_grow = ext4.has_room && ext4.has_meta_bg;
+    let options = if is_to_grow { "-pf" } else { "-p" };
     run_allowing(Command::new("e2fsck").arg(options).arg(device), &[0, 1, 2])?;
-    if has_room {
+    if is_to_grow {
         run(Command::new("resize2fs").arg(device))?;
     }
     Ok(())

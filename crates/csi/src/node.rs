@@ -148,7 +148,8 @@ impl Node {
         staging: &Path,
         capability: &Capability,
     ) -> Result<()> {
-        let default = Kind::default_for(device.size_bytes()?);
+        let size_bytes = device.size_bytes()?;
+        let default = Kind::default_for(size_bytes);
         let device = &*device.path();
         let found = Kind::on(device)?;
         let kind = capability.kind.or(found).unwrap_or(default);
@@ -162,6 +163,12 @@ impl Node {
                     "{volume} has no {} file system, and only an empty, writable volume is formatted; \
                      hint: check the fsType, or look at it as a block volume",
                     kind.name()
+                )));
+            }
+            if size_bytes < file_system::MIN_BYTES {
+                return Err(Status::failed_precondition(format!(
+                    "{volume} is too small for a file system with a journal; hint: expand it to {} MiB",
+                    file_system::MIN_BYTES >> 20
                 )));
             }
             kind.make(device)?;
@@ -182,9 +189,8 @@ impl Node {
                 )));
             }
         }
-        // A clone may be larger than its source, and nobody asks for its expansion.
-        if kind == Kind::Xfs && !file_system::is_read_only(staging)? {
-            kind.grow(device, staging)?;
+        if !file_system::is_read_only(staging)? {
+            kind.grow_after_mount(device, staging)?;
         }
         Ok(())
     }
