@@ -317,6 +317,13 @@ impl Controller {
                 "{name} is attached to {host} in another mode"
             )));
         }
+        // The manager lets readers join a writer, but a reader's host would serve its old cache.
+        if let Some(other) = attachments.iter().find(|it| it.mode != mode) {
+            return Err(Status::failed_precondition(format!(
+                "{name} is attached to {} in another mode; hint: stop the pods that use it there",
+                other.host
+            )));
+        }
         let path = format!("/volumes/{name}/attachments/{host}");
         self.api
             .send::<model::Attachment>("PUT", &path, NewAttachment { mode, force: false })?;

@@ -28,6 +28,7 @@ pub(crate) struct Device(String);
 pub(crate) struct Mount {
     pub(crate) place: String,
     pub(crate) is_block: bool,
+    pub(crate) has_read_only_device: bool,
 }
 
 impl Mount {
@@ -117,7 +118,11 @@ impl Backing {
                     && (number == own_number || root == node)
                 {
                     let (place, is_block) = (place.into(), number != own_number);
-                    mounts.push(Mount { place, is_block });
+                    mounts.push(Mount {
+                        place,
+                        is_block,
+                        has_read_only_device: device.is_read_only(),
+                    });
                 }
             }
         }

@@ -253,6 +253,17 @@ impl Node {
             }
         } else if capability.is_block {
             // A read-only mount of a device's node does not stop writes, but a read-only device does.
+            // That has a cache of its own, which would hide the other device's writes.
+            let mounts = backing.mounts()?;
+            if let Some(other) = mounts
+                .iter()
+                .find(|it| it.has_read_only_device != is_read_only)
+            {
+                return Err(Status::failed_precondition(format!(
+                    "{volume} is published at {} with another `readOnly`; hint: give all the pods of a raw volume the same",
+                    other.place
+                )));
+            }
             touch(target)?;
             file_system::bind(&backing.device(is_read_only)?.path(), target, &[], false)?;
         } else {
