@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::sleep;
@@ -58,6 +58,15 @@ impl Address {
 
     fn connect(&self) -> io::Result<Connection> {
         Probe::open(UnixStream::connect(&self.socket)?, &self.secret)
+    }
+
+    /// A gateway removes a socket's directory once it has heard that the attachment has ended.
+    fn is_removed(&self) -> bool {
+        let mut directories = self.socket.ancestors().skip(1).map(Path::try_exists);
+        matches!(
+            (directories.next(), directories.next()),
+            (Some(Ok(false)), Some(Ok(true)))
+        )
     }
 
     /// Whether no block of the volume holds data.
@@ -154,8 +163,8 @@ impl Link {
         }
     }
 
-    /// Returns once the attachment is known to have ended. Only the manager can tell that from a
-    /// gateway that is restarting, so it is asked whenever requests wait.
+    /// Returns once the attachment is known to have ended. A gateway that is away cannot say so, and
+    /// the manager is therefore asked whenever requests wait.
     pub(crate) fn watch(&self, api: &Api, volume: &str, host: &str) {
         while !self.has_ended.load(SeqCst) {
             sleep(WATCH_INTERVAL);
@@ -163,8 +172,13 @@ impl Link {
                 tracing::warn!("requests to {volume} have had to wait for the gateway");
                 let has_ended = match Address::fetch(api, volume, host) {
                     Ok(address) => address.secret != self.address.secret,
-                    // A host's token may not ask about a volume that the host does not have.
-                    Err(status) => matches!(status.code(), Code::NotFound | Code::PermissionDenied),
+                    // The volume may only have been renamed, or the token may have ended.
+                    Err(status) => {
+                        matches!(
+                            status.code(),
+                            Code::NotFound | Code::PermissionDenied | Code::Unauthenticated
+                        ) && self.address.is_removed()
+                    }
                 };
                 self.has_ended.store(has_ended, SeqCst);
             }
