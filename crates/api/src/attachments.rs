@@ -106,7 +106,16 @@ pub(crate) async fn detach(
         find(volume, &host).map_or(Ok(StatusCode::NO_CONTENT), |_| Err(undone()))
     };
     let node = Some(host.clone());
-    (caller.ask_until(AdminRequest::Detach { volume, node }, judge)).await
+    let name = volume.clone();
+    let outcome = (caller.ask_until(AdminRequest::Detach { volume, node }, judge)).await;
+
+    // A caller takes a host that is not found to be fenced. But the host may have been removed, or
+    // taken from the tenant, since a detach that is not yet confirmed.
+    if (outcome.as_ref()).is_err_and(|error| error.is(RefusalKind::NotFound)) {
+        let judge = |reply| check_fence(&reply!(reply, Volume));
+        (caller.ask_until(AdminRequest::ShowVolume { name }, judge)).await?;
+    }
+    outcome
 }
 
 fn find(volume: VolumeView, host: &str) -> Option<Attachment> {

@@ -163,6 +163,27 @@ fn a_detach_or_a_deletion_does_not_succeed_until_the_servers_have_confirmed_it()
 }
 
 #[test]
+fn a_host_that_a_tenant_has_lost_is_not_called_missing_until_its_detach_is_confirmed() {
+    let cluster = TestCluster::up(&format!("{FLAGS} --gateways 2"));
+    let api = cluster.tenant("a", "--quota 64M");
+    create(&api, "a:v", 4).is(201);
+    let mut disk = open(&cluster, &api, "a:v");
+    let mut region = Region::filled(&mut disk, 0..MIB);
+    (cluster.command("tenant set a --quota 64M --hosts gateway-1")).succeeds();
+
+    let line = "DELETE /volumes/a:v/attachments/gateway-0";
+    let servers = ["server-0", "server-1", "server-2"];
+    (servers.iter()).for_each(|it| cluster.signal(it, Signal::STOP).unwrap());
+    for _ in 0..2 {
+        let answer = api.try_at(&api.urls[0], &format!("{line}?wait=0"), &Value::Null);
+        answer.unwrap().fails(409, "unconfirmed");
+    }
+    (servers.iter()).for_each(|it| cluster.signal(it, Signal::CONT).unwrap());
+    api.ask(line).fails(404, "not_found");
+    assert!(region.write(&mut disk, 0..4096).is_err());
+}
+
+#[test]
 fn a_token_ends_by_revocation_expiry_or_a_restore_and_a_relearned_volume_keeps_its_tenant() {
     let cluster = TestCluster::up(FLAGS);
     cluster.add_client("host").unwrap();
