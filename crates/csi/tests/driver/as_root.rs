@@ -223,11 +223,18 @@ fn a_block_volume_keeps_concurrent_writes_and_grows_while_in_use() {
 
     let mut reader = rig.pod(&volume, 0, "block");
     reader.is_read_only = true;
+    assert_eq!(
+        reader.publish().unwrap_err().code(),
+        Code::FailedPrecondition
+    );
+    pod.unpublish();
     reader.publish().unwrap();
+    assert_eq!(pod.publish().unwrap_err().code(), Code::FailedPrecondition);
     check_device(&reader, 60 * MIB, b"beyond the old end");
     check_device(&reader, 0, &vec![0; MIB as usize]);
     write_device(&reader, 0, b"no").unwrap_err();
     reader.unpublish();
+    pod.publish().unwrap();
 
     assert_eq!(pod.unstage().unwrap_err().code(), Code::FailedPrecondition);
     pod.stop();
@@ -329,6 +336,22 @@ fn two_hosts_read_one_volume() {
         }
     }
     rig.check_nothing_is_left();
+}
+
+#[test]
+fn a_volume_has_no_reader_on_one_host_beside_a_writer_on_another() {
+    let rig = Rig::up();
+    let volume = rig.create("v", 32, None).unwrap();
+    let (writer, mut reader) = (rig.pod(&volume, 0, "ext4"), rig.pod(&volume, 1, "ext4"));
+    reader.mode = Mode::MultiNodeReaderOnly;
+    for (first, second) in [(&writer, &reader), (&reader, &writer)] {
+        first.attach().unwrap();
+        assert_eq!(
+            second.attach().unwrap_err().code(),
+            Code::FailedPrecondition
+        );
+        first.detach();
+    }
 }
 
 #[test]
