@@ -28,7 +28,7 @@ pub enum OpenError {
     #[error(
         "the data directory {path} has the format {found:?}, and this server expects {expected:?}\n\
          hint: nothing was changed, so run the release that wrote it. To move the whole cluster to this release, \
-         export its volumes with that release, and import them into a new cluster: `stonework upgrade` does both. \
+         export its volumes with that release, and import them into a new cluster: from release 0.1, `stonework upgrade` does both. \
          Only if the other servers run this release and are in sync, empty the directory and let the server rebuild"
     )]
     Format {

@@ -57,7 +57,7 @@ pub enum DatabaseError {
     #[error(
         "the database is not in a format that this release knows\n\
          hint: nothing was changed, so run the release that wrote it. To move the cluster to this release, \
-         export its volumes with that release, and import them into a new cluster: `stonework upgrade` does both"
+         export its volumes with that release, and import them into a new cluster: from release 0.1, `stonework upgrade` does both"
     )]
     Format,
     /// The rows are not those that were committed.
