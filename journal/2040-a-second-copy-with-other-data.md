@@ -30,7 +30,7 @@ Refusing only one changed copy, or only until another write, would each have let
 A sharer's direct connection makes two more system calls in each turn that has a reply untaken. That was not timed. The ledger has a new format.
 
 **The judges.** The lab's loads send no write again, and no gateway can tell their new write from a changed copy. So the judges cannot excuse only real copies. They apply the documented rule:
-one error for each lost connection and place, among that connection's last 256 writes. `sharer_writes_anew.py` has the strict form, with two expected failures.
+one error for each lost connection and place, among that connection's last 256 writes. `sharer_writes_anew.py` has the strict form, with three expected failures.
 
 **Still open.** With `behind_proxy = false`, a changed copy passes if the client's host has acknowledged the first reply, and the client gives up without reading it while its connection still seems open.
 That is an overwrite in all that the gateway sees. The expected failure is `sharer_repeats_a_write.py open changed`. A changed third copy also passes if a QEMU with `werror=stop` is saved and restored, as any does after a migration.

@@ -3,6 +3,7 @@
 
 None of the new writes may fail. The gateway gets SIGTERM for `restart`, and is killed for `crash`.
 With `equal`, the new writes have the old ones' data. With `tcp`, the QEMU has no Unix socket.
+With `flushed`, only the last of several tries counts, and a flush follows each.
 """
 
 from urllib.parse import urlparse
@@ -48,5 +49,9 @@ with Cluster(tcp="tcp" in sys.argv) as c:
     c.kill("g0")
     c.start("g0")
     errors = failed_writes(qemu, 1 if "equal" in sys.argv else 2)
+    for _ in range(80 * ("flushed" in sys.argv)):
+        print("flush", file=qemu.stdin, flush=True)
+        until_prompt(qemu)
+        errors = failed_writes(qemu, 3)
     say(f"{errors} of {PLACES} new writes have failed")
     verdict(errors > 0, "a write that was never sent before got EIO")
