@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use stonework_base::{NodeKey, PublicKey};
 
+use crate::random::seed_this_thread;
 use crate::{Error, LENGTH_BYTES, socket, tls};
 
 /// Keepalives find a vanished peer after this long, even while the connection waits with a longer
@@ -40,6 +41,7 @@ impl Connection {
         timeout: Duration,
     ) -> Result<Self, Error> {
         let mut socket = DeadlineSocket::new(dial(address, timeout)?, timeout)?;
+        seed_this_thread();
         let mut session =
             ClientConnection::new(tls::client_config(key, peer, protocol), tls::server_name())?;
         while session.is_handshaking() {
@@ -61,6 +63,7 @@ impl Connection {
         timeout: Duration,
     ) -> Result<Self, Error> {
         let mut socket = DeadlineSocket::new(stream, timeout)?;
+        seed_this_thread();
         let mut session = ServerConnection::new(config)?;
         while session.is_handshaking() {
             session.complete_io(&mut socket)?;

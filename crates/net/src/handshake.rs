@@ -11,6 +11,7 @@ use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use rustls::{ClientConfig, CommonState, InvalidMessage, ServerConfig};
 use stonework_base::PublicKey;
 
+use crate::random::seed_this_thread;
 use crate::record::{Schedule, Session, complete_record_len};
 use crate::{Error, tls};
 
@@ -37,6 +38,7 @@ enum HandshakeProgress {
 
 impl Handshake {
     pub(crate) fn client(config: Arc<ClientConfig>) -> Self {
+        seed_this_thread();
         let side = UnbufferedClientConnection::new(config, tls::server_name())
             .expect("the configuration is fixed");
         Self {
@@ -47,6 +49,7 @@ impl Handshake {
     }
 
     pub(crate) fn server(config: Arc<ServerConfig>) -> Self {
+        seed_this_thread();
         let side = UnbufferedServerConnection::new(config).expect("the configuration is fixed");
         Self {
             side: Side::Server(side),

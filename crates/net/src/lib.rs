@@ -29,6 +29,7 @@ mod links;
 mod options;
 mod outbox;
 pub mod pem;
+mod random;
 mod read_half;
 mod record;
 mod resolver;
