@@ -75,20 +75,27 @@ fn df_foretells_when_the_disks_are_full(capacities_mib: &[u64], caution_mib: u64
     foretold_mib.push(64 + available_mib());
 
     // The two volumes have different groups, so one may go on when the other is full.
-    let mut written_mib = 64;
-    for mut disk in [add_volume(&cluster, "late"), early] {
-        let refused = |index: u64| Some((index, disk.write((64 + index) * MIB, &data).err()?));
-        let (mib, error) = (0..).find_map(refused).unwrap();
-        assert_eq!(error.raw_os_error(), Some(libc::ENOSPC));
-        written_mib += mib;
-    }
+    let mut disks = [(add_volume(&cluster, "late"), 0), (early, 0)];
+    let mut fill = || {
+        for (disk, added_mib) in &mut disks {
+            let refused = |index: u64| Some((index, disk.write((64 + index) * MIB, &data).err()?));
+            let (mib, error) = (*added_mib..).find_map(refused).unwrap();
+            assert_eq!(error.raw_os_error(), Some(libc::ENOSPC));
+            *added_mib = mib;
+        }
+        64 + disks[0].1 + disks[1].1
+    };
 
-    // Each volume that is written needs a reserve of about 6 MiB.
-    println!("{foretold_mib:?} MiB were foretold, and {written_mib} MiB were written");
-    assert!(
-        foretold_mib
-            .iter()
-            .all(|it| (it - 12..=it + caution_mib).contains(&written_mib))
-    );
-    eventually("nothing is left", || available_mib() == 0);
+    // A move off a full server may end after the first refusal, and make room that `df` then shows.
+    eventually("nothing is left", || {
+        let written_mib = fill();
+        // Each volume that is written needs a reserve of about 6 MiB.
+        assert!(
+            (foretold_mib.iter()).all(|it| (it - 12..=it + caution_mib).contains(&written_mib)),
+            "{foretold_mib:?} MiB were foretold, and {written_mib} MiB were written"
+        );
+        let left_mib = available_mib();
+        println!("{written_mib} MiB were written, and {left_mib} MiB are left");
+        left_mib == 0
+    });
 }
