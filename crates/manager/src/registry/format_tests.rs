@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "68f6f41cff99dfdf");
+    assert_eq!(&hash.to_hex()[..16], "16f9df0775eab3eb");
 }
 
 /// A row in each table.
@@ -132,6 +132,8 @@ fn server_entry() -> ServerEntry {
         domain: "b".into(),
         domain_revision: 9,
         intent: Intent::Abandon,
+        is_given_up: true,
+        awaits_key: false,
         maintenance_until: Some(10),
         address: Some("c".into()),
         relocations: 3,
@@ -184,6 +186,7 @@ fn volume_entry() -> VolumeEntry {
         needs_fence: false,
         fenced_at: 3,
         exposed_log: Some(LogId(4)),
+        salvaged_log: Some((LogId(2), LostMembers::from_iter([0, 3]))),
         retiring_log: Some(LogId(5)),
         proposed_space: [(ServerId(6), Default::default())].into(),
         needs_relearning: true,
