@@ -288,7 +288,8 @@ def luks(c):
             c.do("volume", "create", volume, "--size", "64M", "--code", c.code)
             c.attach(volume, "g0")
         key, uri = ["--object", "secret,id=key,data=sesame"], c.uri("g0", "secret")
-        c.run("qemu-img", "create", "-f", "luks", *key, "-o", "key-secret=key,iter-time=10", uri, "32M", check=True)
+        # qemu-img gives up if its timing of the hash ends within one tick of the kernel, as that of SHA-256 can.
+        c.run("qemu-img", "create", "-f", "luks", *key, "-o", "key-secret=key,iter-time=10,hash-alg=ripemd160", uri, "32M", check=True)
         host, port = c.addresses["g0"].split(":")
         export = c.export("g0", "secret")
         image = f"driver=luks,key-secret=key,file.driver=nbd,file.host={host},file.port={port},file.export={export}"

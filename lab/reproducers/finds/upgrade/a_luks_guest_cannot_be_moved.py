@@ -15,7 +15,8 @@ def case(is_control):
         old, new = cluster.volume("before", "64M"), cluster.volume("after", "64M")
         layer = {"driver": "raw"}
         if not is_control:
-            secret = ["--object", "secret,id=key,data=sesame", "-o", "key-secret=key,iter-time=10"]
+            # qemu-img gives up if its timing of the hash ends within one tick of the kernel, as that of SHA-256 can.
+            secret = ["--object", "secret,id=key,data=sesame", "-o", "key-secret=key,iter-time=10,hash-alg=ripemd160"]
             subprocess.run(["qemu-img", "create", "-q", "-f", "luks", *secret, old, "60M"], check=True)
             qemu.call("object-add", {"qom-type": "secret", "id": "key", "data": "sesame"})
             layer = {"driver": "luks", "key-secret": "key"}
