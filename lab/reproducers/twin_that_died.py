@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""A second gateway is started with the first one's key by mistake, takes its volume, and is killed.
+
+The volume is still attached to the first gateway, which must serve it again. With `stopped`, the twin ends cleanly,
+which is the control.
+"""
+
+from rig import *
+
+PATIENCE_SECONDS = 60
+
+
+def is_served(uri: str) -> bool:
+    try:
+        data = Nbd(uri, timeout=10).read(0, 4096)
+    except (EOFError, OSError):
+        return False
+    assert data == b"B" * 4096, "the twin's write is lost"
+    return True
+
+
+with Cluster(gateways=2, tcp=True, direct=True, capacity=[256 * M] * 6) as c:
+    c.kill("manager")
+    c.edit("manager", lambda text: "holder_grace_seconds = 10\n" + text)
+    c.start("manager")
+    c.sh("status", "--wait-ok", 120)
+    uri = c.volume("guest", "16M")
+    assert Nbd(uri).write(0, b"A" * 4096) == 0
+    assert Nbd(c.start_twin(uri)).write(0, b"B" * 4096) == 0
+    c.wait(lambda: "volume guest is closed" in c.log("g0"))
+    c.p["g1"].send_signal(signal.SIGTERM if "stopped" in sys.argv else signal.SIGKILL)
+
+    end = time.time() + PATIENCE_SECONDS
+    while not (is_back := is_served(uri)) and time.time() < end:
+        time.sleep(1)
+    verdict(not is_back, "the gateway no longer serves its volume")
