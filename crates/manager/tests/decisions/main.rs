@@ -11,6 +11,8 @@ mod faults;
 mod full_clusters;
 mod histories;
 mod log_placement;
+mod lying_hosts;
+mod lying_servers;
 mod membership;
 mod neighbours;
 mod pins_after_restores;

@@ -3,17 +3,17 @@
 use stonework_control::message::AdminRequest;
 use stonework_map::{Afterwards, Commit, Incarnation, Mark, Petition};
 use stonework_task::Task;
-use stonework_volume::{Error, Reply, Request};
+use stonework_volume::{Error, Progress, Reply, Request};
 
 use crate::world::*;
 
 const SLOTS: u64 = 400;
-const ALL_ROOM: Petition = Petition::Room {
+pub const ALL_ROOM: Petition = Petition::Room {
     quota_parts: u64::MAX,
     wished_parts: u64::MAX,
 };
 
-fn small_world() -> World {
+pub fn small_world() -> World {
     World::with_disks(6, SLOTS, 8 * MIB)
 }
 
@@ -22,13 +22,13 @@ fn fill_the_cluster(world: &mut World) {
     assert_eq!(world.fill(B, "hog", 1024, 2), Err(Error::Full));
 }
 
-fn petition(world: &mut World, name: &str, petition: Petition) {
+pub fn petition(world: &mut World, name: &str, petition: Petition) {
     let attachment = world.find(A, name).unwrap().attachment;
     world.petition(A, &attachment, petition).unwrap();
 }
 
 /// Opens the volume with no holder. If it was open, that makes `a` its closer.
-fn open(world: &mut World, name: &str) {
+pub fn open(world: &mut World, name: &str) {
     let record = world.record(name);
     let (incarnation, after) = (Incarnation(record.revision as _), record.generation);
     petition(world, name, Petition::Open { incarnation, after });
@@ -158,8 +158,8 @@ fn a_littered_volume_is_closed_whatever_its_log_holds() {
     assert!(world.record("v").is_idle(), "the volume was not closed");
 }
 
-#[test]
-fn an_overwrite_does_not_wait_behind_new_blocks_that_wait_for_room() {
+/// A write of new blocks to `v` waits for room, and its host cannot reach the manager.
+fn world_with_a_queued_write(progress: Progress) -> (World, Task<Result<Reply, Error>>) {
     let mut world = small_world();
     (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 200);
     world.create_on(A, "deaf", 1024 * MIB);
@@ -174,11 +174,31 @@ fn an_overwrite_does_not_wait_behind_new_blocks_that_wait_for_room() {
     let log = world.record("v").log.id;
     petition(&mut world, "liar", ALL_ROOM);
     world.run_until(|world| world.credentials("v").demands.retire.is_some());
-    let new_blocks = begin_write(&mut world, "v", MIB, 4 * MIB);
+    let (offset, data) = (MIB, vec![3; 4 * MIB as usize].into());
+    let new_blocks = world.attempt(B, "v", Request::Write { offset, data }, progress);
     world.run_until(|world| world.record("v").log.id != log);
     world.hosts[B].is_cut_off = true;
     world.restart_manager();
+    (world, new_blocks)
+}
 
+/// An open bug. A gateway withdraws the writes of a client that has gone, since the next one waits for them.
+#[test]
+#[should_panic(expected = "the write still waits")]
+fn a_write_that_was_queued_when_its_quota_fell_can_be_withdrawn() {
+    let progress = Progress::default();
+    let (mut world, write) = world_with_a_queued_write(progress.clone());
+    for _ in 0..10 {
+        progress.withdraw(|| true);
+        world.run(SECOND);
+    }
+    assert!(write.is_finished(), "the write still waits");
+    assert_eq!(world.wait_for(write), Err(Error::Full));
+}
+
+#[test]
+fn an_overwrite_does_not_wait_behind_new_blocks_that_wait_for_room() {
+    let (mut world, new_blocks) = world_with_a_queued_write(Progress::default());
     let overwrite = begin_write(&mut world, "v", 0, 4096);
     world.run(5 * SECOND);
     assert!(!new_blocks.is_finished());
@@ -205,7 +225,7 @@ fn a_deaf_host_leaves_room_for_the_logs_of_others() {
     assert!(world.now < started + 5 * SECOND);
 }
 
-fn commit(world: &mut World, name: &str, root: Vec<u8>, afterwards: Afterwards) {
+pub fn commit(world: &mut World, name: &str, root: Vec<u8>, afterwards: Afterwards) {
     let record = world.record(name);
     let commit = Commit {
         after: record.view.commit,
@@ -352,8 +372,8 @@ fn a_server_that_claims_half_a_disk_does_not_halve_the_cluster() {
     assert!(world.fill(A, "v", 64, 1).is_ok(), "a liar was believed");
 }
 
-#[test]
-fn a_holder_whose_litter_keeps_a_member_from_rebuilding_is_deposed() {
+/// Server 0 lacks committed parts, and the holder has filled its quota there with litter.
+pub fn world_with_litter_before_a_rebuild() -> World {
     let set_rate = |world: &mut World, bytes_per_second| {
         (world.admin(AdminRequest::SetRebuildRate { bytes_per_second })).unwrap();
         world.run(2 * SECOND);
@@ -368,7 +388,12 @@ fn a_holder_whose_litter_keeps_a_member_from_rebuilding_is_deposed() {
     world.run(20 * SECOND);
     (1..=16).for_each(|round| world.litter_from(A, "v", round << 32));
     set_rate(&mut world, None);
+    world
+}
 
+#[test]
+fn a_holder_whose_litter_keeps_a_member_from_rebuilding_is_deposed() {
+    let mut world = world_with_litter_before_a_rebuild();
     world.run(HOLDER_GRACE / 2);
     assert!(!world.is_whole(0));
     world.run(HOLDER_GRACE);

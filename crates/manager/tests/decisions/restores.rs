@@ -7,7 +7,7 @@ use stonework_volume::Error;
 
 use crate::world::*;
 
-fn is_recovering(world: &mut World) -> bool {
+pub fn is_recovering(world: &mut World) -> bool {
     world.vouch_for("manager");
     world
         .status()

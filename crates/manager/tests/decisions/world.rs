@@ -1,7 +1,7 @@
 //! A whole cluster on one thread, in which messages take no time. Every record that the manager signs is
 //! checked against the rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::rc::Rc;
@@ -94,6 +94,9 @@ pub struct Host {
     pub is_paused: bool,
     /// It stays in touch, but does not tell its holders what it hears.
     pub is_deaf: bool,
+    /// How long its requests take to reach a server.
+    pub latency: Duration,
+    in_transit: VecDeque<(Instant, Option<Endpoint>, stonework_wire::Request)>,
     pub watch_responses: usize,
     holders: BTreeMap<VolumeId, (AttachmentId, Holder)>,
     handles: BTreeMap<VolumeId, (AttachmentId, Handle)>,
@@ -219,6 +222,8 @@ impl World {
             is_cut_off: false,
             is_paused: false,
             is_deaf: false,
+            latency: Duration::ZERO,
+            in_transit: VecDeque::new(),
             watch_responses: 0,
             holders: BTreeMap::new(),
             handles: BTreeMap::new(),
@@ -769,6 +774,13 @@ impl World {
         host.driver.context().spawn(work(&host.holders[&id].1))
     }
 
+    /// A session of the host's attachment, for requests that no correct host sends.
+    pub fn session(&mut self, host: usize, name: &str) -> Session {
+        let signed = self.find(host, name).unwrap().credentials;
+        let credentials = signed.verify(&key("manager").public()).unwrap();
+        Session::new(self.hosts[host].driver.context(), credentials)
+    }
+
     /// Has the host fill its volume's quota with segments that nothing names.
     pub fn litter(&mut self, host: usize, name: &str) {
         self.litter_from(host, name, 1 << 32);
@@ -967,7 +979,9 @@ impl World {
             .iter()
             .filter(|it| !it.is_cut_off)
             .filter_map(|it| it.watch_at);
+        let arrivals = (self.hosts.iter()).filter_map(|it| Some(it.in_transit.front()?.0));
         let due = drivers
+            .chain(arrivals)
             .chain(reports)
             .chain(watches)
             .fold(self.manager.poll_timeout(), Instant::min);
@@ -1018,6 +1032,14 @@ impl World {
                 && let Some(accusation) = driver.poll_accusation()
             {
                 assert!(!accusation.misbehaviour.is_certain(), "{accusation:?}");
+            }
+        }
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            let (caller, due) = (Caller::Host(index), self.now + host.latency);
+            let slow = requests.extract_if(.., |it| it.0 == caller && due > self.now);
+            (host.in_transit).extend(slow.map(|(_, to, request)| (due, to, request)));
+            while let Some((_, to, request)) = host.in_transit.pop_front_if(|it| it.0 <= self.now) {
+                requests.push((caller, to, request));
             }
         }
         for (caller, endpoint, request) in requests {

@@ -92,3 +92,19 @@ fn a_flood_of_lists_is_answered_one_at_a_time() {
     let refusals = ids.map(|id| rig.response(id).unwrap().result.err());
     assert_eq!(refusals, [None, Some(Refusal::Busy), Some(Refusal::Busy)]);
 }
+
+/// An open bug. The record has the volume's name, its size and how much it stores.
+#[test]
+#[should_panic(expected = "a stranger has got the record")]
+fn a_stranger_is_not_shown_a_volumes_record() {
+    let mut rig = Rig::new();
+    let request = Request {
+        revision: 0,
+        ..rig.request((Body::Confirm { log: LogId(0) }, Bytes::new()))
+    };
+    let response = rig.exchange(0, OTHER, request);
+    assert!(
+        !is_superseded(&response.result),
+        "a stranger has got the record"
+    );
+}

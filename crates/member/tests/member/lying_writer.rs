@@ -27,7 +27,7 @@ fn contents(code: Code) -> (Shape, Bytes) {
 }
 
 /// Puts the segment to every member, and returns the positions of those that refuse it.
-fn offer(rig: &mut Rig, segment: &mut Segment) -> Vec<usize> {
+pub fn offer(rig: &mut Rig, segment: &mut Segment) -> Vec<usize> {
     let positions = 0..rig.group.members.len();
     let refuses = |&position: &usize| {
         let server = rig.group.members[position].endpoint.server.0 as usize;
@@ -40,7 +40,12 @@ fn offer(rig: &mut Rig, segment: &mut Segment) -> Vec<usize> {
     positions.filter(refuses).collect()
 }
 
-fn false_receipt(segment: &Segment, server: usize, position: usize, since: u32) -> SeatSignature {
+pub fn false_receipt(
+    segment: &Segment,
+    server: usize,
+    position: usize,
+    since: u32,
+) -> SeatSignature {
     Statement::receipt(&segment.line).sign(&key(server as u8), position as u8, Epoch(since))
 }
 
