@@ -72,6 +72,7 @@ fn a_reader_cannot_write_with_a_sharers_key_that_was_changed() {
     let write = world.request(A, "v", write_of(1));
     world.wait_for(write).unwrap();
 
+    world.liar = Some(self::key("b").public());
     let reader = world.session(B, "v");
     let log = SharedLog::new(&reader);
     let _forgery = reader.context().spawn(async move {
@@ -166,21 +167,20 @@ fn a_reader_is_let_in_beside_a_holder_that_only_renews_its_log() {
 }
 
 #[test]
-#[should_panic(expected = "litter has kept a neighbour's new blocks out")]
-fn a_neighbour_finds_room_on_disks_that_hold_only_litter() {
+#[should_panic(expected = "the empty disks are full")]
+fn a_host_that_asks_for_all_room_and_writes_nothing_keeps_no_neighbour_out() {
     let mut world = small_world();
     world.create_on(B, "v", 64 * MIB);
     world.create_on(A, "hoard", 1024 * MIB);
     world.hosts[A].is_deaf = true;
     petition(&mut world, "hoard", ALL_ROOM);
-    world.litter(A, "hoard");
 
-    let outcome = world.fill(B, "v", 32, 1);
-    assert_ne!(
-        outcome,
-        Err(volume::Error::Full),
-        "litter has kept a neighbour's new blocks out"
-    );
+    let (mut outcome, end) = (Err(volume::Error::Full), world.now + 2 * HOLDER_GRACE);
+    while outcome == Err(volume::Error::Full) {
+        assert!(world.now < end, "the empty disks are full");
+        outcome = world.fill(B, "v", 32, 1);
+        world.run(30 * SECOND);
+    }
     outcome.unwrap();
 }
 

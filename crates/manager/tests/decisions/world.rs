@@ -118,6 +118,8 @@ pub struct World {
     pub first_copy: DatabaseCopy,
     pub servers: Vec<Server>,
     pub hosts: Vec<Host>,
+    /// The one host that may be accused with certain evidence.
+    pub liar: Option<PublicKey>,
     /// Each record that any manager has signed.
     pub records: BTreeMap<(VolumeId, u64), Verified<Volume>>,
     steward: (Driver, Steward),
@@ -159,6 +161,7 @@ impl World {
             manager,
             servers: Vec::new(),
             hosts: Vec::new(),
+            liar: None,
             records: BTreeMap::new(),
             steward: (
                 Driver::new(key("manager").public(), [0; 32]),
@@ -1031,7 +1034,11 @@ impl World {
             while !matches!(caller, Caller::Steward)
                 && let Some(accusation) = driver.poll_accusation()
             {
-                assert!(!accusation.misbehaviour.is_certain(), "{accusation:?}");
+                let is_true = Some(accusation.suspect) == self.liar.map(Suspect::Caller);
+                assert!(
+                    is_true || !accusation.misbehaviour.is_certain(),
+                    "{accusation:?}"
+                );
             }
         }
         for (index, host) in self.hosts.iter_mut().enumerate() {
