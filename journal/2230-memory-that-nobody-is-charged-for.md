@@ -1,0 +1,11 @@
+# 2230: Memory that nobody is charged for
+
+**Found by** reading, as the threat model's limits say.
+
+**How it would show.** A gateway passes `memory_bytes` by up to 1.5 MiB for each worker and each server that reads slowly. Strangers can make a server hold 1 GiB of frames that they never finish.
+
+**Cause.** Bytes that have been given to a link, and frames that have not wholly come, are bounded for each link, but are in no budget.
+
+**Open.** No fix has been tried.
+
+**Test.** None shows it. `lab/reproducers/memory_of_slow_links.py` aims at the gateway's part, but depends on the machine's speed, and has not passed the limit.
