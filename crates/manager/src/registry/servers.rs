@@ -129,7 +129,14 @@ impl Registry {
     }
 
     pub(crate) fn set_intent(&mut self, id: ServerId, intent: Intent) {
-        self.state.servers.edit(&id).intent = intent;
+        let entry = self.state.servers.edit(&id);
+        entry.intent = intent;
+        entry.awaits_key &= intent != Intent::Abandon;
+        entry.is_given_up &= intent == Intent::Abandon;
+    }
+
+    pub(crate) fn give_up_server(&mut self, id: ServerId) {
+        self.state.servers.edit(&id).is_given_up = true;
     }
 
     pub(crate) fn set_address(&mut self, id: ServerId, address: &str) {
@@ -171,13 +178,15 @@ impl Registry {
 
     /// Takes a server's word on its run, and returns the admission that it calls for.
     pub(crate) fn admit(&mut self, id: ServerId, report: &MemberReport) -> Option<Admission> {
-        let before = self.state.servers[&id].standing;
-        let mut standing = before;
+        let mut standing = self.state.servers[&id].standing.clone();
         let admission = standing.handle_report(id, report, self.state.meta.term);
         if standing.has_restarted_since(self.state.servers[&id].last_seat(id)) {
+            let logs = self.logs_on(id).volumes.iter();
+            let seats = logs.filter_map(|&it| Some(self.volume(it).log.seat_of(id)?.1));
+            standing.prune(&Vec::from_iter(seats));
             self.state.servers.edit(&id).standing = standing;
             self.note_absence(id);
-        } else if standing != before {
+        } else if standing != self.state.servers[&id].standing {
             self.state.servers.edit_in_memory(&id).standing = standing;
             self.unsaved_standings.insert(id);
         }
@@ -223,6 +232,7 @@ impl Registry {
         let entry = self.state.servers.edit(&server);
         let old = std::mem::replace(&mut entry.key, key);
         let name = entry.name.clone();
+        entry.awaits_key = false;
 
         if old == unusable_key(server) {
             self.principals.remove(&old);
@@ -239,6 +249,32 @@ impl Registry {
     pub(crate) fn revoke_server(&mut self, server: ServerId) {
         self.change_server_key(server, unusable_key(server));
         self.set_intent(server, Intent::Abandon);
+    }
+
+    /// The same until the server [shows](Self::restore_server_key) a key that a lost manager has given it,
+    /// or an admin revokes or removes it.
+    pub(crate) fn await_server_key(&mut self, server: ServerId) {
+        self.revoke_server(server);
+        self.state.servers.edit(&server).awaits_key = true;
+    }
+
+    pub(crate) fn restore_server_key(&mut self, server: ServerId, key: PublicKey) {
+        audit!(
+            WARN,
+            server = self.server_name(server),
+            "a server has shown its newer key"
+        );
+        self.change_server_key(server, key);
+        // One that has no shard may have been removed for a reason.
+        let has_shards = self.shards_of(server).next().is_some();
+        self.set_intent(
+            server,
+            if has_shards {
+                Intent::Keep
+            } else {
+                Intent::Drain
+            },
+        );
     }
 
     pub(crate) fn is_revoked(&self, server: ServerId) -> bool {
