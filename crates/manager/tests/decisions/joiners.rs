@@ -70,17 +70,27 @@ fn a_throttled_drain_ends_only_when_the_joiner_has_all_the_data() {
         let mut world = with_data(6);
         throttle(&mut world, 1 << 10);
         begin_drain(&mut world, |_| {});
-        world.run(SECOND);
-        world.add_server("rack-0");
         world.run(3 * PATIENCE);
         if restarts {
             world.restart_manager();
         }
         world.run(2 * PATIENCE);
-        assert_eq!(world.stored_parts(SPARE), 0);
-        world.kill(SPARE);
         await_drain(&mut world, JOINER);
     }
+}
+
+#[test]
+fn a_throttled_joiner_is_not_given_up_for_a_spare() {
+    let mut world = with_data(6);
+    throttle(&mut world, 1 << 10);
+    begin_drain(&mut world, |_| {});
+    world.run_until(|world| world.server_views()[LEAVER].groups == 0);
+    world.add_server("rack-0");
+    for _ in 0..(4 * PATIENCE).as_secs() {
+        world.run(SECOND);
+        assert!(world.group_of("v").contains(&JOINER));
+    }
+    assert!(!is_drained(&mut world));
 }
 
 #[test]
