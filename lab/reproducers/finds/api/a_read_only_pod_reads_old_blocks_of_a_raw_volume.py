@@ -1,19 +1,22 @@
 """Two pods of one node share a raw ReadWriteOnce volume, and one has `readOnly: true`. No fault. (P1, P2)
 
-The control's reader does not say `readOnly`.
+The driver may refuse that pod. The control's reader does not say `readOnly`.
 """
 
 import os
 
-from api_kit import CONTROL, ApiCluster, Use
+from api_kit import CONTROL, ApiCluster, CsiError, Use
 from rig import M, verdict
 
 with ApiCluster() as c:
     use = Use(c, c.claim("raw", 16 * M, "block"), "block")
-    with (
-        use.start_pod().open("r+b", buffering=0) as writer,
-        use.publish("reader", read_only=not CONTROL).open("rb", buffering=0) as reader,
-    ):
+    device = use.start_pod()
+    try:
+        others = use.publish("reader", read_only=not CONTROL)
+    except CsiError as error:
+        assert not CONTROL and "status 9" in str(error), error
+        verdict(False, f"a read-only pod beside a writer: {error}")
+    with device.open("r+b", buffering=0) as writer, others.open("rb", buffering=0) as reader:
         seen = []
         for version in (1, 2, 3):
             os.pwrite(writer.fileno(), bytes([version]) * 4096, 0)

@@ -25,7 +25,12 @@ def play():
         data = pattern("v", RUN_BYTES)
         # A volume that begins small has one group, which so gets many segments.
         c.sh("volume", "create", "v", "--size", "1M")
+        # It gets no further groups if it grows while too few servers are up for one.
+        c.kill("s5")
+        c.wait(lambda: len(c.servers_up()) == 5)
         c.sh("volume", "resize", "v", "--size", VOLUME_BYTES, "--force")
+        c.start("s5")
+        c.sh("status", "--wait-ok", 60)
         disk = Nbd(c.attach("v"))
         assert not any(disk.write(offset, data) for offset in range(0, VOLUME_BYTES, RUN_BYTES))
         c.sh("volume", "detach", "v")
