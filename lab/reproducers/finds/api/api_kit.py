@@ -17,7 +17,7 @@ import uuid
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from rig import Cluster, M, Nbd
 
@@ -77,7 +77,7 @@ def write_until_full(directory: Path) -> dict[str, bytes]:
 
 
 class ApiCluster(Cluster):
-    def __enter__(self) -> "ApiCluster":
+    def __enter__(self) -> Self:
         self.sh("tenant", "set", "k8s", "--quota", "10T", "--changes-per-minute", 100000)
         self.secret = self.make_token("controller", "--tenant", "k8s")
         return self
