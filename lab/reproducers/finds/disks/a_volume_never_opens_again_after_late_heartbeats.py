@@ -2,6 +2,7 @@
 
 1. A guest writes.
 2. The network from three servers to the manager stalls for about three seconds, with a heartbeat of each on its way.
+   That is the first after a restart, since the manager refuses a late one that has only changes.
 3. Meanwhile those servers and the gateway are killed, and the servers are started again. The manager admits them.
 4. The heartbeats of the dead processes arrive, as TCP's retransmissions do. The gateway is started.
 5. The guest must read its data.
@@ -23,15 +24,16 @@ from disks_kit import IS_CONTROL, admin, main, pattern, stop, within
 from rig import Cluster, M, Nbd, say
 
 RESTARTED = ["s0", "s1", "s2"][: 2 if "two" in sys.argv else 3]
-PATIENCE_SECONDS = int(os.environ.get("PATIENCE", "75"))
+PATIENCE_SECONDS = int(os.environ.get("PATIENCE", 75))
 
 
 class Relay:
-    """Passes bytes on unchanged. `stall` holds back what the present connections send to the manager."""
+    """Passes bytes on unchanged. `stall` holds back all but the hello of the next connections."""
 
     def __init__(self, port, upstream):
         self.listener, self.upstream = socket.create_server(("127.0.0.1", port)), upstream
         self.gates, self.held, self.loses = [], 0, False
+        self.to_stall = 0
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self):
@@ -41,7 +43,11 @@ class Relay:
             except OSError:
                 continue
             gate = threading.Event()
-            gate.set()
+            if self.to_stall:
+                self.to_stall -= 1
+                far.sendall(near.recv(1 << 16))
+            else:
+                gate.set()
             self.gates.append(gate)
             for ends in (near, far, gate), (far, near, None):
                 threading.Thread(target=self.pump, args=ends, daemon=True).start()
@@ -60,8 +66,7 @@ class Relay:
             pass
 
     def stall(self):
-        for gate in self.gates:
-            gate.clear()
+        self.to_stall = len(RESTARTED)
 
     def release(self, loses):
         self.loses = loses
@@ -88,9 +93,12 @@ def restart(c, names):
 
 def stall_in_relay(c, relay):
     relay.stall()
-    c.wait(lambda: relay.held >= len(RESTARTED))
-    time.sleep(1.1)
     restart(c, RESTARTED)
+    c.wait(lambda: relay.held >= len(RESTARTED))
+    time.sleep(0.5)
+    for name in RESTARTED:
+        c.kill(name)
+        c.start(name)
     time.sleep(1.5)
     relay.release(loses=IS_CONTROL)
 
@@ -98,7 +106,7 @@ def stall_in_relay(c, relay):
 def stall_in_kernel(c):
     rule = f"table ip cut {{ chain cut {{ type filter hook input priority 0; tcp dport {c.port} drop; }}; }}"
     subprocess.run(["nft", "-f", "-"], input=rule, text=True, check=True)
-    time.sleep(0 if IS_CONTROL else float(os.environ.get("CUT", "1.9")))
+    time.sleep(0 if IS_CONTROL else float(os.environ.get("CUT", 1.9)))
     names = [f"s{index}" for index in range(6)]
     for name in *names, "g0":
         c.kill(name)
@@ -134,7 +142,7 @@ def play():
 
 
 if "kernel" in sys.argv and not os.environ.get("HAS_OWN_NETWORK"):
-    if subprocess.run(["unshare", "-n", "true"], check=False).returncode:
+    if subprocess.run(["unshare", "-n", "true"]).returncode:
         sys.exit(2)
     command = ["unshare", "-n", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", sys.executable, *sys.argv]
     os.execvpe("unshare", command, {**os.environ, "HAS_OWN_NETWORK": "1"})
