@@ -24,7 +24,7 @@ from disks_kit import IS_CONTROL, admin, main, pattern, stop, within
 from rig import Cluster, M, Nbd, say
 
 RESTARTED = ["s0", "s1", "s2"][: 2 if "two" in sys.argv else 3]
-PATIENCE_SECONDS = int(os.environ.get("PATIENCE", 75))
+PATIENCE_SECONDS = int(os.environ.get("PATIENCE", "75"))
 
 
 class Relay:
@@ -106,7 +106,7 @@ def stall_in_relay(c, relay):
 def stall_in_kernel(c):
     rule = f"table ip cut {{ chain cut {{ type filter hook input priority 0; tcp dport {c.port} drop; }}; }}"
     subprocess.run(["nft", "-f", "-"], input=rule, text=True, check=True)
-    time.sleep(0 if IS_CONTROL else float(os.environ.get("CUT", 1.9)))
+    time.sleep(0 if IS_CONTROL else float(os.environ.get("CUT", "1.9")))
     names = [f"s{index}" for index in range(6)]
     for name in *names, "g0":
         c.kill(name)
@@ -142,7 +142,7 @@ def play():
 
 
 if "kernel" in sys.argv and not os.environ.get("HAS_OWN_NETWORK"):
-    if subprocess.run(["unshare", "-n", "true"]).returncode:
+    if subprocess.run(["unshare", "-n", "true"], check=False).returncode:
         sys.exit(2)
     command = ["unshare", "-n", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", sys.executable, *sys.argv]
     os.execvpe("unshare", command, {**os.environ, "HAS_OWN_NETWORK": "1"})
