@@ -46,8 +46,16 @@ pub(crate) async fn attach(
     Path((volume, host)): Path<(String, String)>,
     Body(NewAttachment { mode, force }): Body<NewAttachment>,
 ) -> Result<Json<Attachment>> {
+    let request = attach_request(volume, host.clone(), mode, force);
     // A library client opens the volume when it likes.
-    let is_gateway = get_host(caller.clone(), Path(host.clone())).await?.gateway;
+    let is_gateway = match get_host(caller.clone(), Path(host.clone())).await {
+        // Only the change spends the request's key.
+        Err(Error::Refused(refusal)) if refusal.kind == RefusalKind::NotFound => {
+            caller.after(refusal.clone()).ask(request).await?;
+            return Err(refusal.into());
+        }
+        outcome => outcome?.gateway,
+    };
     if force {
         caller.demand_key()?;
     }
@@ -68,7 +76,7 @@ pub(crate) async fn attach(
             ))),
         }
     };
-    (caller.ask_until(attach_request(volume, host.clone(), mode, force), judge)).await
+    caller.ask_until(request, judge).await
 }
 
 fn attach_request(volume: String, node: String, mode: Mode, force: bool) -> AdminRequest {
