@@ -51,7 +51,7 @@ pub(crate) struct Caller {
     pub(crate) secret: ApiSecret,
     /// It is random if the client has sent none.
     pub(crate) idempotency_key: Vec<u8>,
-    has_own_key: bool,
+    pub(crate) has_own_key: bool,
     /// A request that makes several changes waits for its tenant's rate. A retry would begin again.
     pub(crate) waits_for_rate: bool,
     /// See [`BearerRequest::earlier_refusal`].
@@ -100,6 +100,15 @@ impl Caller {
     pub(crate) fn with_new_key(&self) -> Self {
         Self {
             idempotency_key: random_key(),
+            ..self.clone()
+        }
+    }
+
+    /// The same caller, for a further change that no copy of the request may make again. No client's key
+    /// has a NUL.
+    pub(crate) fn for_second_change(&self) -> Self {
+        Self {
+            idempotency_key: [&self.idempotency_key[..], b"\0"].concat(),
             ..self.clone()
         }
     }

@@ -3,14 +3,14 @@
 use axum::Json;
 use axum::http::StatusCode;
 use stonework_control::message::AdminRequest;
-use stonework_control::{Placement, RefusalKind, SnapshotName};
+use stonework_control::{Placement, RefusalKind, SnapshotName, SnapshotState};
 
 use crate::caller::{Caller, reply};
 use crate::error::{Error, Result};
 use crate::extract::{Body, Force, Path, Query};
 use crate::model::{NewClone, NewSnapshot, Rollback, Volume};
 use crate::snapshots::{create_snapshot, delete_snapshot};
-use crate::volumes::{get_volume, make};
+use crate::volumes::{confirm_settings, get_volume, make};
 
 /// Create a volume with the contents of a snapshot, or of a volume as it is now
 #[utoipa::path(post, path = "/v1/volumes/{volume}/clones", request_body = NewClone, responses(
@@ -40,18 +40,28 @@ pub(crate) async fn clone_volume(
         return clone_of(caller, snapshot).await;
     }
 
-    // A volume is cloned by way of a snapshot. Its name follows from the clone's, so that a retry clears
-    // away the one that a failed attempt has left.
+    // A volume is cloned by way of a snapshot. Its name follows from the clone's and from the request's key.
+    // So a copy of the request goes on with it, and any other request for that clone clears it away.
     let hash = blake3::hash(new.name.as_bytes()).to_hex();
-    let name = format!("{}{hash:.16}", SnapshotName::FOR_CLONE_PREFIX);
-    let clear_away = || {
-        let path = Path((volume.clone(), name.clone()));
+    let prefix = format!("{}{hash:.16}", SnapshotName::FOR_CLONE_PREFIX);
+    let key = blake3::hash(&caller.secret.derive(&caller.idempotency_key)).to_hex();
+    let name = format!("{prefix}-{key:.16}");
+    let clear_away = |snapshot: String| {
+        let path = Path((volume.clone(), snapshot));
         delete_snapshot(caller.with_new_key(), path, Query(Force { force: false }))
     };
-    let _turn = caller.take_turn(&name).await;
+    let _turn = caller.take_turn(&prefix).await;
 
     let prepare = async {
-        clear_away().await?;
+        let list = AdminRequest::ListSnapshots {
+            volume: volume.clone(),
+        };
+        for left in reply!(caller.ask(list).await?, Snapshots) {
+            let is_own = left.name == name && left.state != SnapshotState::Deleting;
+            if left.name.starts_with(&prefix) && !is_own {
+                clear_away(left.name).await?;
+            }
+        }
         match get_volume(caller.clone(), Path(new.name.clone())).await {
             Err(error) if error.is(RefusalKind::NotFound) => {
                 let (path, body) = (
@@ -72,7 +82,10 @@ pub(crate) async fn clone_volume(
         Err(Error::Refused(refusal)) => clone_of(caller.after(refusal), name.clone()).await,
         Err(error) => Err(error),
     };
-    match clear_away().await {
+    if caller.has_own_key && matches!(&outcome, Err(error) if error.is(RefusalKind::Unconfirmed)) {
+        return outcome;
+    }
+    match clear_away(name).await {
         Err(error) if !error.is(RefusalKind::NotFound) => Err(error),
         _ => outcome,
     }
@@ -92,7 +105,14 @@ pub(crate) async fn flatten_volume(
         name: name.clone(),
         cancel: false,
     };
-    Ok((StatusCode::ACCEPTED, make(&caller, name, request).await?.1))
+    let volume = match caller.volume(request).await {
+        Err(error) if error.is_done_already() => {
+            caller.volume(AdminRequest::ShowVolume { name }).await
+        }
+        outcome => outcome,
+    };
+    let volume = confirm_settings(&caller, volume?, false).await?;
+    Ok((StatusCode::ACCEPTED, volume))
 }
 
 /// Give a detached volume the contents of one of its snapshots

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use stonework_control::message::AdminRequest;
-use stonework_control::{Placement, Selection, VolumeSpec};
+use stonework_control::{Placement, Selection, VolumeSpec, VolumeView};
 use stonework_map::{BLOCK_BYTES, VolumeId};
 use utoipa::IntoParams;
 
@@ -134,12 +134,24 @@ pub(crate) async fn resize_volume(
     };
     let volume = caller.volume(request).await?;
     if reconnect {
-        let caller = caller.with_new_key();
-        let request = AdminRequest::ReconnectClients { name: name.clone() };
-        caller.ask(request).await?;
-        let check = AdminRequest::CheckReconnection { name };
-        caller.ask_until(check, Ok).await?;
+        let request = AdminRequest::ReconnectClients { name };
+        caller.for_second_change().ask(request).await?;
     }
+    confirm_settings(&caller, volume, reconnect).await
+}
+
+/// Returns the volume once its size, limits and flattening hold.
+pub(crate) async fn confirm_settings(
+    caller: &Caller,
+    volume: VolumeView,
+    with_reconnection: bool,
+) -> Result<Json<Volume>> {
+    let check = AdminRequest::CheckSettings {
+        id: volume.id,
+        with_reconnection,
+        name: volume.name.clone(),
+    };
+    caller.ask_until(check, Ok).await?;
     Ok(Json(volume.into()))
 }
 
@@ -156,5 +168,5 @@ pub(crate) async fn limit_volume(
 ) -> Result<Json<Volume>> {
     let limits = limits.into();
     let request = AdminRequest::LimitVolume { name, limits };
-    Ok(Json(caller.volume(request).await?.into()))
+    confirm_settings(&caller, caller.volume(request).await?, false).await
 }

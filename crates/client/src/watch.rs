@@ -48,6 +48,7 @@ impl Watch {
             }
 
             let serving = open.iter().map(|attachment| Serving {
+                size_bytes: attachment.size_bytes(),
                 reconnects_below_bytes: 0,
                 attachment: attachment.id(),
                 volume: attachment.volume(),

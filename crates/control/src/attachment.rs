@@ -31,6 +31,8 @@ pub struct Attachment {
     pub news: u64,
     /// An NBD client that was told a smaller size than this is to be hung up on, so that it connects again.
     pub reconnect_below_bytes: u64,
+    /// The size in the volume's record, or 0 for a snapshot. A resize waits until the gateway reports it.
+    pub size_bytes: u64,
     /// No process of this node has the volume open, so opening it deposes none of them.
     pub is_unopened: bool,
     /// Lets the node claim the attachment from a manager that has forgotten it.
@@ -77,6 +79,8 @@ pub struct Serving {
     pub volume: VolumeId,
     /// The revision of the volume's record by which the node works.
     pub revision: u64,
+    /// The size that a new client is told.
+    pub size_bytes: u64,
     /// How much of [`Attachment::reconnect_below_bytes`] is in force.
     pub reconnects_below_bytes: u64,
     /// Where a guest finds the volume. It includes the [`Capability`].

@@ -40,6 +40,7 @@ fn listed(number: u64) -> Attachment {
         snapshot: None,
         news: 1,
         is_unopened: false,
+        size_bytes: 0,
         reconnect_below_bytes: 0,
         proof: stonework_control::Proof {
             node: "a".into(),

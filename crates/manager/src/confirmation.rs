@@ -77,6 +77,18 @@ pub(crate) fn check_name(registry: &Registry, name: &str, id: VolumeId) -> Resul
     Ok(())
 }
 
+/// Refuses unless the volume's record has the size, the limits and the flattening that are wanted of it.
+pub(crate) fn check_settings(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
+    check_name(registry, name, id)?;
+    if registry.volumes[&id].has_new_settings() {
+        return Err(unconfirmed(&format!(
+            "the change to {name} is made, but too few servers have confirmed it, so it could be undone \
+             if the manager's database were lost now"
+        )));
+    }
+    Ok(())
+}
+
 /// Refuses unless the volume is deleted for good.
 pub(crate) fn check_deletion(
     registry: &Registry,

@@ -257,7 +257,11 @@ impl TenantRights<'_> {
             | DeleteVolume { name, force: _ }
             | FlattenVolume { name, cancel: _ }
             | ReconnectClients { name }
-            | CheckReconnection { name }
+            | CheckSettings {
+                name,
+                id: _,
+                with_reconnection: _,
+            }
             | ListSnapshots { volume: name } => self.check_own(name),
             RollBack {
                 volume,

@@ -26,6 +26,7 @@ const MAX_URI_BYTES: usize = 512;
 /// See [`Serving`].
 struct Progress {
     revision: u64,
+    size_bytes: u64,
     reconnects_below_bytes: u64,
 }
 
@@ -77,6 +78,7 @@ impl Watchers {
         let watcher = self.by_node.entry(node.into()).or_default();
         let progress = |it: Serving| Progress {
             revision: it.revision,
+            size_bytes: it.size_bytes,
             reconnects_below_bytes: it.reconnects_below_bytes,
         };
         watcher.progress = Some(
@@ -111,6 +113,11 @@ impl Watchers {
     /// Whether the node has said that it works by this revision or a later one, or not at all.
     pub(crate) fn has_heard(&self, node: &str, attachment: AttachmentId, revision: u64) -> bool {
         self.has_reached(node, attachment, |it| it.revision >= revision)
+    }
+
+    /// Whether the node has said that it tells new clients at least this size, or serves none.
+    pub(crate) fn serves_size(&self, node: &str, attachment: AttachmentId, bytes: u64) -> bool {
+        self.has_reached(node, attachment, |it| it.size_bytes >= bytes)
     }
 
     /// Whether the node has said that it serves no client that was told less than this size.
@@ -254,6 +261,7 @@ mod tests {
             attachment,
             volume: stonework_map::VolumeId(1),
             revision: 1,
+            size_bytes: 0,
             reconnects_below_bytes: 0,
             uri: Some("bad\nuri".into()),
         });

@@ -74,7 +74,9 @@ pub fn flatten(
         cancel,
     } = arguments;
     let begun = manager.flatten_volume(&name, cancel)?;
+    manager.keep_to(&begun);
     if cancel || no_wait {
+        volume::await_settings(manager, &begun)?;
         let verb = if cancel { "stopped" } else { "began" };
         return admin.print(&begun, |_| say!("{verb} flattening {name}"));
     }

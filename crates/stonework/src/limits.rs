@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use stonework_control::{ManagerClient, Rate, Size, VolumeView};
+use stonework_control::{Rate, Size, VolumeView};
 use stonework_map::Limits;
 
 /// A limit that is not given stays as it is.
@@ -49,15 +49,6 @@ impl Arguments {
             iops: self.iops.map_or(old.iops, |limit| limit.0),
             bytes_per_second: self.bandwidth.map_or(old.bytes_per_second, |limit| limit.0),
         }
-    }
-
-    pub fn apply(&self, manager: &mut ManagerClient, volume: VolumeView) -> Result<VolumeView> {
-        let limits = self.over(volume.limits);
-        Ok(if limits == volume.limits {
-            volume
-        } else {
-            manager.limit_volume(&volume.name, limits)?
-        })
     }
 }
 

@@ -81,8 +81,8 @@ enum Command {
         /// and then obeys `block_resize`. Any other client loses its disk
         #[arg(long)]
         reconnect: bool,
-        /// How long to wait for the gateways to confirm that; 0 does not wait
-        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds, requires = "reconnect")]
+        /// How long to wait for the servers and gateways to confirm the size; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
     /// Change a volume's rate limits, even while it is in use. They apply separately to each node
@@ -257,19 +257,25 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                 NewSize::Exactly(size) => manager.resize_volume(&name, size.0, force)?,
                 NewSize::LargerBy(size) => manager.grow_volume(&name, size.0, force)?,
             };
-            if reconnect {
+            manager.keep_to(&volume);
+            let mut finish = || {
+                if reconnect {
+                    manager.reconnect_clients(&name)?;
+                }
+                await_confirmation(wait, || manager.check_settings(&volume, reconnect))
+            };
+            finish().with_context(|| {
                 let bytes = volume.size_bytes;
-                (manager.reconnect_clients(&name).map_err(Into::into))
-                    .and_then(|()| await_confirmation(wait, || manager.check_reconnection(&name)))
-                    .with_context(|| {
-                        format!("{name} has grown, so repeat this only with --size {bytes}")
-                    })?;
-            }
+                format!("{name} has grown, so repeat this only with --size {bytes}")
+            })?;
             admin.print(&volume, |it| say!("{name} is now {}", Size(it.size_bytes)))
         }
         Command::Limit { name, limits } => {
             let volume = manager.show_volume(&name)?;
-            admin.print(&limits.apply(&mut manager, volume)?, |volume| {
+            manager.keep_to(&volume);
+            let volume = manager.limit_volume(&name, limits.over(volume.limits))?;
+            await_settings(&mut manager, &volume)?;
+            admin.print(&volume, |volume| {
                 say!("{name}: {}", limits::describe(volume))
             })
         }
@@ -327,13 +333,7 @@ fn ask_before_deleting(
         bytes => format!("its {} of data", Size(bytes).rounded()),
     };
     prompt.confirm(admin, &format!("Destroy {name} and {data} for good?"))?;
-    ensure!(
-        manager.show_volume(name)?.id == volume.id,
-        undone(
-            name,
-            format!("another volume has been named {name} meanwhile")
-        )
-    );
+    manager.keep_to(&volume);
     Ok(())
 }
 
@@ -353,6 +353,7 @@ pub fn await_fence(
     wait_seconds: u64,
 ) -> Result<VolumeView> {
     let (started, name) = (Instant::now(), volume.name.clone());
+    manager.keep_to(&volume);
     let _waiting = Waiting::because(format!(
         "too few servers have confirmed the change to {name}"
     ));
@@ -405,6 +406,12 @@ pub fn fence_node(
         await_fence(manager, volume, is_detached, wait_seconds)?;
     }
     Ok(())
+}
+
+/// Waits until the last change to the volume's name, limits or flattening would outlast the manager's database.
+pub fn await_settings(manager: &mut ManagerClient, volume: &VolumeView) -> Result<()> {
+    const WAIT_SECONDS: u64 = 60;
+    await_confirmation(WAIT_SECONDS, || manager.check_settings(volume, false))
 }
 
 /// Repeats `check` for as long as it says that too few servers have confirmed a change.
@@ -494,6 +501,7 @@ fn attach(
     } else {
         manager.attach(&name, &node, access, force)?
     };
+    manager.keep_to(&volume);
     // That the node serves the volume shows no fence, since it may have done so as a standby.
     if force {
         volume = await_fence(manager, volume, |_| false, wait)?;

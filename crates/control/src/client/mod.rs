@@ -109,6 +109,8 @@ pub struct ManagerClient {
     preferred: usize,
     /// The idempotency key of the last change that it has sent.
     last_change: u128,
+    /// See [`Self::keep_to`].
+    subject: Option<(String, stonework_map::VolumeId)>,
     /// What its last watch has returned, and the digest of the manager's own part of that.
     watched: (Attachments, u64),
 }
@@ -120,6 +122,7 @@ impl Clone for ManagerClient {
             manager: self.manager.clone(),
             link: None,
             watched: Default::default(),
+            subject: self.subject.clone(),
             ..*self
         }
     }
@@ -137,6 +140,7 @@ impl ManagerClient {
             watched: Default::default(),
             preferred: 0,
             last_change: 0,
+            subject: None,
         }
     }
 
@@ -331,10 +335,12 @@ impl ManagerClient {
 
     fn stamp(&mut self) -> Result<Stamp, Error> {
         self.last_change = rand::random();
-        Ok(Stamp {
-            key: self.last_change,
-            seen_changes: self.count_changes()?,
-        })
+        let (key, seen_changes) = (self.last_change, self.count_changes()?);
+        // The stamp guards against a renaming after this look.
+        if let Some((name, _)) = self.subject.clone() {
+            self.show_volume(&name)?;
+        }
+        Ok(Stamp { key, seen_changes })
     }
 }
 

@@ -81,10 +81,14 @@ impl ManagerClient {
 
     /// One volume.
     pub fn show_volume(&mut self, name: &str) -> Result<VolumeView, Error> {
-        reply!(
-            self.admin(AdminRequest::ShowVolume { name: name.into() }),
-            Volume
-        )
+        let request = AdminRequest::ShowVolume { name: name.into() };
+        let volume = reply!(self.admin(request), Volume)?;
+        if (self.subject.as_ref()).is_some_and(|(own, id)| own == name && *id != volume.id) {
+            let message = format!("another volume has been named {name} meanwhile");
+            let refusal = Refusal::new(RefusalKind::Overtaken, message);
+            return Err(refusal.hint("see `stonework volume list`").into());
+        }
+        Ok(volume)
     }
 
     /// Grows a volume. If it is on only some of the servers, and they lack the room, that takes
@@ -132,11 +136,25 @@ impl ManagerClient {
             .map(drop)
     }
 
-    /// Succeeds once every gateway will do that at such a client's next request.
-    pub fn check_reconnection(&mut self, name: &str) -> Result<(), Error> {
-        let name = name.into();
-        self.admin(AdminRequest::CheckReconnection { name })
-            .map(drop)
+    /// Succeeds once the volume has its size, limits and flattening for good, and the gateways that are up tell
+    /// new clients that size. `with_reconnection`, every gateway must also obey [`Self::reconnect_clients`].
+    pub fn check_settings(
+        &mut self,
+        volume: &VolumeView,
+        with_reconnection: bool,
+    ) -> Result<(), Error> {
+        self.admin(AdminRequest::CheckSettings {
+            id: volume.id,
+            with_reconnection,
+            name: volume.name.clone(),
+        })?;
+        self.check_last_change()
+    }
+
+    /// Refuses all further changes, and looks at this name, once the name no longer means this volume. A command
+    /// of several steps could otherwise go on with another volume that has got the name.
+    pub fn keep_to(&mut self, volume: &VolumeView) {
+        self.subject = Some((volume.name.clone(), volume.id));
     }
 
     /// Gives a volume another name. Its attachments and their URIs stay. Until [`Self::check_name`]

@@ -107,8 +107,15 @@ impl Manager {
                 force,
             } => volumes::resize(registry, liveness, planner, &name, size_bytes, force)?,
             ReconnectClients { name } => reconnection::ask(registry, &name)?,
-            CheckReconnection { name } => {
-                return reconnection::check(registry, &self.watchers, &name).map(done);
+            CheckSettings {
+                id,
+                with_reconnection,
+                name,
+            } => {
+                confirmation::check_settings(registry, &name, id)?;
+                let (watchers, now) = (&self.watchers, liveness.now());
+                return reconnection::check(registry, watchers, id, with_reconnection, now)
+                    .map(done);
             }
             RenameVolume { old, new } => volumes::rename(registry, &old, new)?,
             CheckName { name, id } => {

@@ -151,7 +151,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | Overview
         | CountChanges
         | CheckName { .. }
-        | CheckReconnection { .. }
+        | CheckSettings { .. }
         | CheckDeletion(_)
         | CheckRevocation(_)
         | Tenancy(ShowTenant { .. } | ListTenants { .. } | ShowToken { .. } | ListTokens { .. })

@@ -4,6 +4,8 @@
 //! when an admin asks. The request is kept as a size and not as an event. So repeating it does nothing, and a
 //! client that knows the size is never disturbed.
 
+use std::time::Instant;
+
 use stonework_control::{Refusal, RefusalKind, Role};
 use stonework_map::VolumeId;
 
@@ -22,18 +24,28 @@ pub(crate) fn ask(registry: &mut Registry, name: &str) -> Result<VolumeId, Refus
     Ok(id)
 }
 
-/// Refuses until no gateway takes another request of a client that has an older size.
-pub(crate) fn check(registry: &Registry, watchers: &Watchers, name: &str) -> Result<(), Refusal> {
-    let id = registry.find_volume(name)?;
-    let size_bytes = registry.volumes[&id].reconnect_below_bytes;
+/// Refuses until no gateway that is up tells a new client an older size, and `with_reconnection` until no
+/// gateway at all takes another request of a client that has one.
+pub(crate) fn check(
+    registry: &Registry,
+    watchers: &Watchers,
+    id: VolumeId,
+    with_reconnection: bool,
+    now: Instant,
+) -> Result<(), Refusal> {
+    let entry = &registry.volumes[&id];
+    let is_late = |node: &str, attachment| {
+        watchers.is_up(node, now) && !watchers.serves_size(node, attachment, entry.size_bytes)
+            || with_reconnection
+                && !watchers.reconnects_below(node, attachment, entry.reconnect_below_bytes)
+    };
     let late = registry.attached(id).filter(|(attachment, it)| {
-        registry.nodes[&it.node].role == Role::Gateway
-            && !watchers.reconnects_below(&it.node, *attachment, size_bytes)
+        registry.nodes[&it.node].role == Role::Gateway && is_late(&it.node, *attachment)
     });
     let late = names::list(late.map(|(_, it)| it.node.as_str()));
     if late.is_empty() {
         return Ok(());
     }
-    let message = format!("the new size of {name} has yet to reach {late}");
+    let message = format!("the new size of {} has yet to reach {late}", entry.name);
     Err(Refusal::new(RefusalKind::Unconfirmed, message).hint("see `stonework status`"))
 }

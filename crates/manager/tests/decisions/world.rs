@@ -1187,6 +1187,7 @@ impl World {
                 attachment,
                 volume: credentials.volume.id,
                 revision: credentials.volume.revision,
+                size_bytes: 0,
                 reconnects_below_bytes: 0,
                 uri: None,
             });

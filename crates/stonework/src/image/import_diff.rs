@@ -23,6 +23,7 @@ use super::attachment::{
 };
 use super::import::{WRITES_IN_FLIGHT, is_empty};
 use super::source::open_input;
+use crate::volume::await_settings;
 
 const UNREADABLE: &str = "cannot read the difference";
 
@@ -74,7 +75,8 @@ impl ImportDiff {
         self.check_volume(&mut admin, to.as_ref())?;
 
         let mut attachment = EphemeralAttachment::begin(config, "import")?;
-        attachment.attach(name, Access::Exclusive, false)?;
+        let attached = attachment.attach(name, Access::Exclusive, false)?;
+        admin.keep_to(&attached);
         let volume = attachment.open(name, &monitor)?;
         let remedy = match &from {
             Some(from) => {
@@ -93,6 +95,7 @@ impl ImportDiff {
             (admin.resize_volume(name, size_bytes, false)).with_context(|| {
                 format!("the difference needs `stonework volume resize {name} --size {size_bytes}`")
             })?;
+            await_settings(&mut admin, &attached)?;
             volume.refresh()?;
         }
 

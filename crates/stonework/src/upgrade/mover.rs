@@ -95,7 +95,8 @@ impl Mover {
         let original = self.check_is_current(name)?;
         self.manager
             .limit_volume(&temporary_name, original.limits)?;
-        self.manager.rename_volume(&temporary_name, name)?;
+        let copy = self.manager.rename_volume(&temporary_name, name)?;
+        crate::volume::await_settings(&mut self.manager, &copy)?;
         Ok(Outcome::Copied)
     }
 

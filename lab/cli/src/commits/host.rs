@@ -59,6 +59,7 @@ impl Host {
                 attachment: found.attachment.id,
                 volume: volume.id,
                 revision: volume.revision,
+                size_bytes: 0,
                 reconnects_below_bytes: 0,
                 uri: Some(format!("nbd://localhost/{name}")),
             });
