@@ -65,6 +65,8 @@ pub struct Server {
     pub is_deaf: bool,
     /// It never says that it has all the parts of a later revision than this.
     pub whole_at_most: u64,
+    /// What it changes in each report, given the age of the world.
+    pub lie: fn(&mut MemberReport, Duration),
     /// It may lie about its size, so it may be promised more than it says it has.
     pub is_faulty: bool,
     /// How long its disk takes to make anything durable.
@@ -252,6 +254,7 @@ impl World {
             address: format!("{name}:1"),
             is_deaf: false,
             whole_at_most: u64::MAX,
+            lie: |_, _| {},
             is_faulty: false,
             disk_delay: Duration::ZERO,
             revocations: Revocations::default(),
@@ -479,8 +482,16 @@ impl World {
 
     /// Sends a request under the key of this name, and waits for the response.
     pub fn call(&mut self, caller: &str, request: Request) -> Result<Reply, RefusalKind> {
-        let link = self.post(caller, request);
-        self.answer(link)
+        let link = self.post(caller, request.clone());
+        let answer = self.answer(link);
+        // As a server does with the first report of a run.
+        if matches!(&request, Request::Heartbeat(it) if it.dropped_volumes.is_none())
+            && matches!(answer, Err(RefusalKind::NotFound))
+        {
+            self.post_on(link, caller, request);
+            return self.answer(link);
+        }
+        answer
     }
 
     /// The same, but returns at once with the link on which the [answer](Self::answer) will come.
@@ -1096,6 +1107,7 @@ impl World {
         };
         let shares = own.volumes.iter_mut().flat_map(|it| &mut it.shares);
         shares.for_each(|it| it.whole_at = it.whole_at.min(server.whole_at_most));
+        (server.lie)(&mut own, self.now - self.origin);
         let mut report = HeartbeatReport {
             address: server.address.clone(),
             enrolment: server.enrolment.clone(),
