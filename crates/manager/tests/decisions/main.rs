@@ -12,6 +12,8 @@ mod full_clusters;
 mod histories;
 mod joiners;
 mod log_placement;
+mod lying_hosts;
+mod lying_servers;
 mod membership;
 mod neighbours;
 mod pins_after_restores;
