@@ -99,3 +99,129 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1961](1961-a-review-of-the-csi-driver-and-200-clones.md) | A second reader finds four faults in the CSI driver, and 200 clones boot |
 | [1965](1965-snapshots-keep-garbage.md) | Snapshots keep garbage |
 | [1970](1970-the-promises-on-four-builds.md) | The promises on four builds |
+| [1990](1990-the-open-bugs-at-the-swap.md) | The open bugs at the swap |
+| [2000](2000-a-late-heartbeat-cost-every-log.md) | A late heartbeat cost every log of its server |
+| [2001](2001-a-disk-that-was-put-back-stayed-silent.md) | A disk that was put back never spoke for its logs again |
+| [2002](2002-rot-in-garbage-cost-every-log.md) | Rot in a journal's garbage cost every log of its server |
+| [2003](2003-a-close-that-did-without-two-members.md) | A close went on without two members, and a liar hid a write |
+| [2004](2004-a-restore-gave-servers-up-unasked.md) | A restore gave servers up that no admin had named |
+| [2005](2005-a-way-out-for-a-log-without-a-quorum.md) | No command opened a volume whose log had lost more than 2f members |
+| [2006](2006-a-stray-page-cost-a-whole-chunk.md) | A page that had gone astray cost a whole chunk of the journal |
+| [2020](2020-a-refused-write-shows-through-a-merge.md) | A refused write shows through a merge |
+| [2021](2021-a-refusal-for-a-block-that-was-replaced.md) | A refusal for a block that was replaced already |
+| [2022](2022-qemu-repeats-a-write-after-enospc.md) | QEMU repeats a write after ENOSPC |
+| [2023](2023-a-dropped-trim-ends-in-success.md) | A dropped trim ends in success |
+| [2024](2024-a-close-makes-holes-of-written-zeros.md) | A close makes holes of written zeros |
+| [2025](2025-the-uneven-edge-of-a-trim-fills-a-hole.md) | The uneven edge of a trim fills a hole |
+| [2026](2026-stamps-of-holes-stop-a-shared-volume.md) | The stamps of trimmed holes stop a shared volume |
+| [2027](2027-a-sharer-waits-for-spare-space.md) | A sharer waits for spare space |
+| [2028](2028-a-command-goes-on-with-another-volume.md) | A command goes on with another volume |
+| [2029](2029-a-resize-succeeds-before-it-holds.md) | A resize succeeds before it holds |
+| [2030](2030-a-refused-attach-acts-when-it-is-repeated.md) | A refused attach acts when it is repeated |
+| [2031](2031-a-repeated-resize-hangs-up-on-a-later-guest.md) | A repeated resize hangs up on a later guest |
+| [2032](2032-a-clone-with-a-short-wait-is-never-made.md) | A clone with a short wait is never made |
+| [2040](2040-a-second-copy-with-other-data.md) | A second copy with other data |
+| [2041](2041-a-second-copy-in-other-parts.md) | A second copy in other parts |
+| [2042](2042-two-gateways-had-one-ledger.md) | Two gateways had one ledger |
+| [2043](2043-errors-after-a-clean-restart.md) | Errors after a clean restart |
+| [2044](2044-the-previews-had-our-formats-names.md) | The previews had our formats' names |
+| [2045](2045-a-back-up-replaced-another-clusters.md) | A back-up replaced another cluster's |
+| [2046](2046-sigterm-dropped-a-request-in-parts.md) | SIGTERM dropped a request in parts |
+| [2047](2047-sigterm-cut-off-the-last-replies.md) | SIGTERM cut off the last replies |
+| [2048](2048-a-clean-disconnect-dropped-requests.md) | A clean disconnect dropped requests |
+| [2049](2049-a-refusal-renews-itself.md) | A refusal renews itself |
+| [2060](2060-a-long-move-deleted-the-leavers-copy.md) | A long move deleted the leaver's copy |
+| [2061](2061-a-stuck-or-lying-joiner-was-never-replaced.md) | A stuck or lying joiner was never replaced |
+| [2062](2062-which-side-of-a-failed-move-goes.md) | Which side of a failed move goes |
+| [2063](2063-a-full-server-forgot-some-of-its-rot.md) | A full server forgot some of its rot |
+| [2064](2064-a-server-with-a-hung-disk-counted-as-up.md) | A server with a hung disk counted as up |
+| [2065](2065-unreadable-slots-passed-a-scrub.md) | Unreadable slots passed a scrub |
+| [2080](2080-a-new-server-and-the-machines-free-space.md) | A new server's share followed the machine's free space |
+| [2081](2081-an-old-copy-that-took-another-path.md) | The case of the old copy played another path than it said |
+| [2082](2082-a-command-aborted-after-it-had-succeeded.md) | A command aborted after it had succeeded |
+| [2083](2083-copies-of-a-pods-mount.md) | Other programs kept copies of a pod's mount |
+| [2084](2084-room-that-came-after-the-refusal.md) | `df` showed room that came after the refusal |
+| [2085](2085-failures-come-last.md) | Failures come last |
+| [2100](2100-e2fsck-lost-a-journal-on-full-disks.md) | e2fsck lost a journal on full disks |
+| [2101](2101-a-read-only-pod-read-old-blocks.md) | A read-only pod read old blocks |
+| [2102](2102-a-reader-on-another-node-read-another-file.md) | A reader on another node read another file |
+| [2103](2103-an-ext4-whose-growth-was-cut-short.md) | An ext4 whose growth was cut short |
+| [2104](2104-a-small-claim-had-no-journal.md) | A small claim had no journal |
+| [2105](2105-a-detach-succeeded-without-its-fence.md) | A detach succeeded without its fence |
+| [2106](2106-a-failed-mkfs-spoiled-its-claim.md) | A failed mkfs spoiled its claim |
+| [2107](2107-a-bridge-misread-the-apis-refusals.md) | A bridge misread the API's refusals |
+| [2200](2200-a-key-that-was-changed-still-writes.md) | A key that was changed still writes |
+| [2201](2201-a-close-that-no-commit-can-hold.md) | A close that no commit can hold |
+| [2202](2202-a-slow-read-finds-a-backdated-entry.md) | A slow read finds a backdated entry |
+| [2203](2203-liars-in-turn-certify-a-false-block.md) | Liars in turn certify a false block |
+| [2204](2204-a-stranger-halts-a-resumed-manager.md) | A stranger halts a resumed manager |
+| [2205](2205-a-holder-that-renews-its-log-is-never-deposed.md) | A holder that renews its log is never deposed |
+| [2206](2206-padded-tags-take-a-gateways-memory.md) | Padded tags take a gateway's memory |
+| [2207](2207-a-host-hoards-all-room.md) | A host hoards all room |
+| [2208](2208-new-servers-get-no-shard-beside-a-liar.md) | New servers get no shard beside a liar |
+| [2209](2209-two-liars-in-one-rack-fill-an-empty-cluster.md) | Two liars in one rack fill an empty cluster |
+| [2210](2210-one-small-server-limits-its-groups.md) | One small server limits its groups |
+| [2211](2211-a-reader-starves-a-distant-sharer.md) | A reader starves a distant sharer |
+| [2212](2212-a-false-label-hides-a-liar.md) | A false label hides a liar |
+| [2213](2213-a-liar-keeps-data-moving.md) | A liar keeps data moving |
+| [2214](2214-litter-holds-up-a-rebuild.md) | Litter holds up a rebuild |
+| [2215](2215-a-change-of-logs-waits-for-a-manager.md) | A change of logs waits for a manager |
+| [2216](2216-a-standbys-read-waits-for-a-manager.md) | A standby's read waits for a manager |
+| [2217](2217-a-member-that-has-lied-is-not-asked-again.md) | A member that has lied is not asked again |
+| [2218](2218-a-queued-write-cannot-be-withdrawn.md) | A queued write cannot be withdrawn |
+| [2219](2219-a-dead-twin-keeps-its-claim.md) | A dead twin keeps its claim |
+| [2220](2220-a-program-cannot-claim-a-new-attachment.md) | A program cannot claim a new attachment |
+| [2221](2221-anybody-gets-a-volumes-record.md) | Anybody gets a volume's record |
+| [2230](2230-memory-that-nobody-is-charged-for.md) | Memory that nobody is charged for |
+| [2231](2231-no-new-volume-until-most-servers-report.md) | No new volume until most servers report |
+| [2300](2300-an-old-copy-of-the-manager-gives-a-groups-id-away.md) | A volume cannot be read again after the manager has briefly run on an old copy |
+| [2301](2301-a-restore-destroys-a-volume-whose-deletion-had-failed.md) | A restore destroys a volume whose `delete` had failed, even from a fresh back-up |
+| [2302](2302-a-dead-sharers-write-lands-on-a-later-acknowledged-one.md) | A dead sharer's write lands on a write that began after its death |
+| [2303](2303-a-deleted-volume-comes-back-after-a-restore.md) | A deleted volume comes back after a restore |
+| [2304](2304-a-name-means-an-older-volume-after-two-rollbacks.md) | A name means an older volume |
+| [2305](2305-a-migrated-guest-hangs-for-good-if-the-manager-answers-late.md) | After a live migration the guest hangs for good, and its gateway is accused with `certain` evidence |
+| [2306](2306-a-large-shared-volume-fills-the-disks-with-garbage.md) | A large volume in shared mode never frees garbage: it fills the cluster, gets ENOSPC, and then hangs |
+| [2307](2307-a-guest-hangs-after-servers-come-back-at-new-addresses.md) | Guests hang for good after servers come back at new addresses |
+| [2308](2308-a-reader-stops-a-guests-reads-beside-2f-dead-servers.md) | A reader stops a guest's reads beside 2f dead servers |
+| [2309](2309-an-export-with-two-servers-down-hangs-and-leaves-the-volume-unreadable.md) | With 2f servers down, `volume export` hangs after any reader, and then nobody can read the volume |
+| [2310](2310-a-detached-clone-is-unreadable-once-two-servers-die-amid-its-flattening.md) | A detached volume cannot be attached or read if 2f servers die while the steward works on it |
+| [2311](2311-deleting-a-snapshot-makes-a-volume-unreadable-beside-2f-dead.md) | Deleting a snapshot makes a cleanly detached volume unreadable beside 2f silent servers |
+| [2312](2312-exporting-a-snapshot-stops-the-volumes-readers-beside-2f-dead.md) | An export of a snapshot stops the volume's own readers beside 2f dead servers |
+| [2313](2313-a-snapshots-reader-hangs-without-the-manager.md) | A snapshot's reader hangs without the manager |
+| [2314](2314-reads-hang-after-servers-restart-without-a-manager.md) | With no manager, reads hang once four servers have restarted |
+| [2315](2315-servers-hang-when-another-program-takes-their-logs-space.md) | A server hands the space of its logs to the program that fills its file system, and then hangs |
+| [2316](2316-overwrites-hang-after-a-restart-on-a-full-file-system.md) | After a restart on a file system that another program has filled, writes hang in promised space |
+| [2317](2317-overwrites-hang-after-a-restart-on-a-full-xfs.md) | After a restart on a full XFS, overwrites hang in promised space |
+| [2318](2318-overwrites-hang-while-a-full-server-sheds-shards.md) | While a full server sheds shards, one dead server stalls overwrites for a minute at a time |
+| [2319](2319-a-full-dev-cluster-loses-its-manager-and-overwrites-hang.md) | A full dev cluster loses its manager, overwrites hang, and `dev up` fails |
+| [2320](2320-small-reads-beside-a-reader-take-the-gateway-past-its-memory.md) | Small reads of a volume in shared mode take the gateway past `memory_bytes` |
+| [2321](2321-a-gateway-passes-its-memory-when-reads-stall.md) | A gateway takes up to twice its `memory_bytes` while reads wait for paused servers |
+| [2322](2322-a-read-hangs-behind-one-stalled-write-on-a-busy-host.md) | With 2f servers down or full disks, a guest with ONE waiting write cannot read, if its host has nine other busy guests |
+| [2323](2323-a-pods-reads-hang-behind-sixteen-writes-on-full-disks.md) | A pod's reads hang behind sixteen writes on full disks |
+| [2324](2324-an-xfs-claim-cannot-be-read-or-emptied-on-full-disks.md) | On full disks an XFS claim cannot be mounted, so neither read nor emptied |
+| [2325](2325-a-healthy-volume-waits-for-the-stalled-volumes-of-its-host.md) | A volume whose servers are all up waits for over a minute, because other volumes of its host have lost theirs |
+| [2326](2326-one-dead-name-server-stalls-the-managers-on-etcd.md) | One dead name server of two stalls the managers on etcd, and guests with them |
+| [2327](2327-servers-never-find-the-new-leader-beside-a-dead-name-server.md) | With slow lookups, servers never find the new leader |
+| [2328](2328-a-refused-read-stops-a-volume-with-a-rate-limit.md) | After one read that fails with `OutOfRange`, a volume with a rate limit answers nothing more |
+| [2329](2329-a-standbys-refused-write-fences-the-holder.md) | A standby's write that fails with `OutOfRange` fences the running guest |
+| [2330](2330-a-paused-lone-sharer-gets-eio-because-of-a-reader.md) | A paused gateway's guest gets EIO because a reader was attached |
+| [2331](2331-a-live-export-gives-overwrites-enospc.md) | `export --live` gives a running guest ENOSPC for overwrites |
+| [2332](2332-an-overwrite-of-what-followed-a-snapshot-gets-enospc.md) | An overwrite of what was written after the last snapshot gets ENOSPC |
+| [2333](2333-a-trim-gets-enospc-after-snapshots-on-full-disks.md) | On full disks, a trim of one whole block gets ENOSPC after some snapshots |
+| [2334](2334-one-old-disk-stops-all-guests-after-a-restore.md) | After a restore, one old disk stops the guests until an admin acts |
+| [2335](2335-a-restore-takes-a-volume-from-its-running-guest.md) | A restore takes a volume from its running guest |
+| [2336](2336-a-guest-loses-its-disk-at-resume-after-a-change-of-key.md) | A guest loses its disk at `resume`, after its gateway's key was changed |
+| [2337](2337-a-restore-never-ends-after-a-rotation-of-keys.md) | A restore never ends after a rotation of keys |
+| [2338](2338-a-restore-with-a-slow-clock-stops-every-volume.md) | A restore with a slow clock stops every volume, also once the clock is right |
+| [2339](2339-a-removed-admin-is-obeyed-after-a-copy-is-migrated.md) | A removed admin deletes a volume after a copy is migrated |
+| [2340](2340-a-removed-server-is-let-in-again-after-a-restore.md) | A removed server's key is good again after a restore |
+| [2341](2341-revoke-misses-a-server-whose-name-was-used-again.md) | After a restore, `revoke s0` succeeds and leaves s0 in every group |
+| [2342](2342-wait-ok-succeeds-unchecked-after-a-managers-restart.md) | `status --wait-ok` succeeds without its check if the manager restarts meanwhile |
+| [2343](2343-wait-ok-never-succeeds-while-shared-volumes-are-busy.md) | `status --wait-ok` does not succeed while many shared volumes are busy |
+| [2344](2344-a-moved-guest-loses-its-disk-when-the-gateway-restarts.md) | A guest that was moved as UPGRADING says gets I/O errors when its gateway restarts |
+| [2345](2345-a-luks-guest-cannot-be-moved.md) | A guest on GUESTS' LUKS set-up cannot be moved while it runs |
+| [2346](2346-a-rebuild-ignores-the-throttle-without-a-manager.md) | A server that starts while no manager runs rebuilds with no throttle |
+| [2347](2347-a-paused-import-leaves-half-a-volume.md) | An `import --create` that was paused for 35 s fails, and leaves half an image under the volume's name |
+| [2348](2348-an-upgrade-under-nohup-fails-at-logout.md) | An upgrade under `nohup` fails at logout |
+| [2349](2349-dev-up-never-works-again-after-ctrl-c.md) | After Ctrl-C during `dev up --detach`, `dev down` misses a node and `dev up` always fails |
+| [2350](2350-a-moved-dev-cluster-does-not-start.md) | A dev cluster that was moved to another disk does not start, and its hint cannot be followed |

@@ -1,6 +1,6 @@
-# Open bugs
+# 1990: The open bugs at the swap
 
-Each has a test that asserts the promise, and is expected to fail, unless it needs many machines.
+These were known when the second engine replaced the first. The project's own tests and reviews, by models, had found them. The README lists those that are open today.
 
 ## A QEMU with `werror=stop` on a shared volume cannot go on after a lost connection, or undoes another sharer's write
 
@@ -16,7 +16,7 @@ A conforming client behind a TCP proxy or a tunnel is safe. The tests are `lab/r
 ## With 40,000 open volumes, guests stall for minutes after a power cut, and for seconds when a rack dies
 
 All the logs that were on those servers must then be replaced, and their guests wait for the manager. No answer was wrong, but no full recovery from the power cut was seen in 3.5 minutes.
-It has no test on one machine. `stonework-lab fleet` shows it with `+outage` and `+kill`, at [the full counts](SCALE.md#the-full-counts).
+It has no test on one machine. `stonework-lab fleet` shows it with `+outage` and `+kill`, at [the full counts](../docs/SCALE.md#the-full-counts).
 
 ## Random overwrites of a volume of terabytes are slow once it has no spare room
 
