@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import parse_qs, urlparse
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "audit"))
+sys.path.insert(1, str(Path(__file__).resolve().parent.parent / "audit"))
 import record
 from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Lost, Refused
 

@@ -24,7 +24,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "audit"))
+sys.path.insert(1, str(Path(__file__).resolve().parent.parent / "audit"))
 import check
 import second_copies
 from record import JUNK, marks

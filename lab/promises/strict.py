@@ -23,7 +23,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 AUDIT_DIRECTORY = Path(__file__).resolve().parent.parent / "audit"
-sys.path.append(str(AUDIT_DIRECTORY))
+sys.path.insert(1, str(AUDIT_DIRECTORY))
 import admin_stories
 import client_stories
 import log_stories
