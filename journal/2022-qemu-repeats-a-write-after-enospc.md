@@ -22,4 +22,6 @@ The failure stands after a flush, like the refusal of [a second copy](1902-the-l
 **What it does not cover.** After a lost connection the copy is judged like any that is sent again, so equal bytes are refused. After a migration it looks new, which is the open bug of `werror=stop`.
 An exclusive guest is not guarded. Only its own later write could be undone, which it must have sent while the first was in flight, and a page that it touches meanwhile would cost it an error.
 
+This first form caused four bugs, and [journal 2120](2120-a-copy-is-cut-anew.md) has the design that replaced it.
+
 **Tests.** `lab/reproducers/sharer_repeats_after_enospc.py`, and `only_a_flush_makes_a_write_the_copy_of_one_that_failed_halfway`.

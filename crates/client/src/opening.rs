@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stonework_map::{Access, NodeKey, SECTOR_BYTES};
 use stonework_task::{Signal, first};
-use stonework_volume::{Error, Handle, Progress, Reply, Request, Resources, Role, Tuning};
+use stonework_volume::{Effect, Error, Handle, Progress, Reply, Request, Resources, Role, Tuning};
 
 use crate::attachment::Attachment;
 
@@ -68,8 +68,10 @@ impl Opening {
 
     /// Does what earlier attempts have left of a request.
     pub async fn attempt(&self, request: Request, progress: Progress) -> Result<Reply, Error> {
-        for part in progress.take_repeated(&request) {
-            Box::pin(self.confirm(&part)).await?;
+        for (bytes, effect) in progress.take_repeated() {
+            if Box::pin(self.is_made(request.clip(bytes.clone()), &effect)).await? {
+                progress.note(bytes, []);
+            }
         }
         let Some(rest) = progress.rest_of(&request) else {
             return self.call(request, progress).await;
@@ -80,27 +82,50 @@ impl Opening {
         Ok(Reply::Done)
     }
 
-    /// Stands in for a change that may be new, or may have been made before. Success is right for both if its
-    /// bytes are there already. Otherwise another writer may have replaced them, and only an error is.
-    async fn confirm(&self, change: &Request) -> Result<(), Error> {
-        let Range { mut start, end } = change.bytes();
+    /// Whether a change that may repeat this effect is to be left out. That is right for a copy and for a new
+    /// change alike, if its bytes are there. Otherwise it must not undo what another sharer has written since.
+    async fn is_made(&self, change: Request, effect: &Effect) -> Result<bool, Error> {
+        let mut is_there = true;
+        self.scan(change.bytes(), |bytes, found| {
+            is_there &= match change.clip(bytes) {
+                Request::Write { data, .. } => data == found,
+                _ => found.iter().all(|&byte| byte == 0),
+            }
+        })
+        .await?;
+        if is_there {
+            return Ok(true);
+        }
+
+        if let Some(digest) = effect.digest.filter(|_| !effect.is_void()) {
+            let mut hasher = blake3::Hasher::new();
+            (self.scan(effect.bytes.clone(), |_, found| _ = hasher.update(&found))).await?;
+            // Other changes in flight must not take this one's bytes for another sharer's.
+            if Effect::digest(&hasher) == digest {
+                effect.void();
+            }
+        }
+        if effect.is_void() {
+            return Ok(false);
+        }
+        tracing::warn!(
+            volume = self.handle.credentials().volume.name,
+            "refused a write: it may repeat one that ran out of space halfway, and another sharer has \
+             replaced that since"
+        );
+        Err(Error::Refused)
+    }
+
+    /// Reads these bytes in order, and shows each lot with its range.
+    async fn scan(
+        &self,
+        bytes: Range<u64>,
+        mut show: impl FnMut(Range<u64>, Bytes),
+    ) -> Result<(), Error> {
+        let Range { mut start, end } = bytes;
         while start < end {
             let next = (start + 1).next_multiple_of(MAX_COMPARED_BYTES).min(end);
-            let found = self.read(start..next).await?;
-            let is_there = match change {
-                Request::Write { offset, data } => {
-                    data[(start - offset) as usize..].starts_with(&found)
-                }
-                _ => found.iter().all(|&byte| byte == 0),
-            };
-            if !is_there {
-                tracing::warn!(
-                    volume = self.handle.credentials().volume.name,
-                    "refused a write: it may repeat one that ran out of space halfway, and another \
-                     sharer may have replaced that since"
-                );
-                return Err(Error::Refused);
-            }
+            show(start..next, self.read(start..next).await?);
             start = next;
         }
         Ok(())

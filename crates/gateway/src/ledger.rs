@@ -14,9 +14,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stonework_client::Request;
+use stonework_client::{Effect, Request};
 use stonework_control::{Attachment, Capability};
 use stonework_map::BLOCK_BYTES;
+
+use crate::effects::{Effects, MAX_EFFECTS};
 
 /// A full ledger forgets its oldest entry. It has room for all the requests of one connection.
 pub(crate) const MAX_ENTRIES: usize = 2048;
@@ -29,6 +31,7 @@ const FORMAT: u64 = u64::from_le_bytes(*b"ledger-2");
 
 type Row = [u64; 4];
 const ROW_BYTES: usize = size_of::<Row>();
+const EFFECTS_OFFSET: usize = (1 + MAX_ENTRIES) * ROW_BYTES;
 
 /// Stands in the header in place of a boot, when the file is synced and nobody has it open.
 const CLOSED: u64 = 0;
@@ -176,6 +179,7 @@ impl Ledger {
 /// ```text
 ///   row 0                 the boot that has the file open, or CLOSED | 1 if entries have been lost | FORMAT | 0
 ///   rows 1..=MAX_ENTRIES  an entry's number, or 0 if the row is free | place | contents | 1 if it is settled
+///   MAX_EFFECTS more      the start of an effect | its end, or 0 if the row is free | its digest | 1 if it has one
 /// ```
 pub(crate) struct LedgerFile {
     /// Holds the lock, until the ledger is closed.
@@ -186,6 +190,7 @@ pub(crate) struct LedgerFile {
     last_number: u64,
     connections: u64,
     has_lost_entries: bool,
+    effects: Effects,
 }
 
 impl LedgerFile {
@@ -195,7 +200,7 @@ impl LedgerFile {
         // A gateway that is stopping has given up its port, and has yet to write `CLOSED`.
         file.try_lock()?;
         let mut bytes = Vec::new();
-        let file_bytes = (1 + MAX_ENTRIES) * ROW_BYTES;
+        let file_bytes = (1 + MAX_ENTRIES + MAX_EFFECTS) * ROW_BYTES;
         (&file).take(file_bytes as u64).read_to_end(&mut bytes)?;
         bytes.resize(file_bytes, 0);
 
@@ -219,6 +224,7 @@ impl LedgerFile {
         file.write_all_at(&bytes, 0)?;
         file.sync_all()?;
 
+        let (bytes, effect_bytes) = bytes.split_at(EFFECTS_OFFSET);
         let rows = bytes.chunks(ROW_BYTES).map(decode).enumerate().skip(1);
         let last_number = rows.clone().map(|(_, it)| it[0]).max().unwrap_or(0);
         let (mut entries, mut free_rows) = (BTreeMap::new(), Vec::new());
@@ -238,7 +244,15 @@ impl LedgerFile {
                 _ => drop(entries.insert(number, entry)),
             }
         }
+        let mut effects = Effects::default();
+        for [start, end, digest, has_digest] in effect_bytes.chunks(ROW_BYTES).map(decode) {
+            if start < end {
+                let digest = (has_digest == 1).then_some(digest);
+                effects.add(Effect::new(start..end, digest), last_number);
+            }
+        }
         Ok(Self {
+            effects,
             file: Some(file),
             entries,
             free_rows,
@@ -335,6 +349,40 @@ impl LedgerFile {
         }
     }
 
+    /// Uses the [effects](crate::effects) that stand, and forgets those that have ended by then.
+    pub fn with_effects<T>(&mut self, work: impl FnOnce(&mut Effects) -> T) -> T {
+        let outcome = work(&mut self.effects);
+        if self.effects.prune(self.last_number) {
+            self.write_effects();
+        }
+        outcome
+    }
+
+    pub fn add_effects(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
+            self.effects.add(effect, self.last_number);
+        }
+        self.write_effects();
+    }
+
+    fn write_effects(&self) {
+        let mut rows = vec![encode(Row::default()); MAX_EFFECTS];
+        for (row, Effect { bytes, digest, .. }) in rows.iter_mut().zip(self.effects.iter()) {
+            *row = encode([
+                bytes.start,
+                bytes.end,
+                digest.unwrap_or(0),
+                digest.is_some().into(),
+            ]);
+        }
+        let write = |file: &File| {
+            file.write_all_at(rows.as_flattened().as_flattened(), EFFECTS_OFFSET as u64)
+        };
+        if let Some(Err(error)) = self.file.as_ref().map(write) {
+            tracing::error!(%error, "cannot note a failed write under `state_dir`");
+        }
+    }
+
     pub fn close(&mut self) -> io::Result<()> {
         self.file()?.sync_all()?;
         let header = [CLOSED, self.has_lost_entries.into(), FORMAT, 0];
@@ -410,6 +458,7 @@ mod tests {
         for receipt in [Receipt::Missing, Receipt::Settled] {
             ledger.add(fingerprint, receipt, 1, None).unwrap();
         }
-        assert_eq!(hash(&fs::read(&file).unwrap()), 15512072477137770970);
+        ledger.add_effects(vec![Effect::new(1..2, Some(3)), Effect::new(4..5, None)]);
+        assert_eq!(hash(&fs::read(&file).unwrap()), 7201641754631131722);
     }
 }

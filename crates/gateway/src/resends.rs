@@ -24,9 +24,7 @@
 //! if it has been merged with its neighbours. That ends when the client reads those bytes or writes a
 //! part of them, which no guest does while it awaits the write.
 //!
-//! By default, QEMU does the same at ENOSPC, and a write may run out of space halfway. Such a failure
-//! stands in the same way, but only for the bytes that have taken effect. The next copy is made without
-//! them if they are still there, and is refused otherwise.
+//! A write that gets ENOSPC is guarded by its [effects](crate::effects) instead.
 //!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
@@ -36,9 +34,10 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use stonework_client::Request;
+use stonework_client::{Progress, Request};
 
 use crate::disconnects::Path;
+use crate::effects::{Trail, Unflushed};
 use crate::ledger::{Fingerprint, Ledger, Receipt};
 use crate::socket::{Delivery, Socket};
 
@@ -80,8 +79,7 @@ struct UnconfirmedWrite {
     /// The number of its entry.
     number: u64,
     bytes: Range<u64>,
-    /// Those of its bytes in which an earlier copy has taken effect.
-    earlier_effects: Vec<Range<u64>>,
+    trail: Trail,
     /// How many writes the connection had answered with this one, or 0.
     answers: u64,
     /// How much had been written to the socket when all of the reply was in it.
@@ -93,14 +91,12 @@ struct Refusal {
     /// The number of its entry.
     number: u64,
     bytes: Range<u64>,
-    /// Those of its bytes that have taken effect, if that is known.
-    effects: Option<Vec<Range<u64>>>,
     stands: bool,
 }
 
 impl Refusal {
     /// Whether this stands, and may be all or a part of the write of these bytes.
-    fn concerns(&self, bytes: &Range<u64>) -> bool {
+    fn forbids(&self, bytes: &Range<u64>) -> bool {
         self.stands && bytes.start <= self.bytes.start && self.bytes.end <= bytes.end
     }
 }
@@ -114,6 +110,7 @@ pub(crate) struct ResendGuard {
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
     refusals: Vec<Refusal>,
+    unflushed: Unflushed,
     /// How many writes have been answered, and up to which of those the replies have been taken.
     answers: u64,
     taken_answers: u64,
@@ -133,6 +130,7 @@ impl ResendGuard {
             unanswered: VecDeque::new(),
             answered: VecDeque::new(),
             refusals: Vec::new(),
+            unflushed: Unflushed::default(),
             answers: 0,
             taken_answers: 0,
             delay: None,
@@ -179,18 +177,16 @@ impl ResendGuard {
             ledger.note_receipt(earlier, Receipt::Settled);
         }
         drop(ledger);
-        let mut refusals = self.refusals.iter().filter(|it| it.concerns(bytes));
-        let effects = refusals.clone().filter_map(|it| it.effects.clone());
         self.unanswered.push_back(UnconfirmedWrite {
             cookie,
             number,
             bytes: bytes.clone(),
-            earlier_effects: effects.flatten().collect(),
+            trail: Trail::default(),
             answers: 0,
             sent_bytes: None,
         });
 
-        let is_forbidden = refusals.any(|it| it.effects.is_none());
+        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes));
         let is_new = missing.is_empty() && equal.is_none() && !is_forbidden;
         self.end_refusals(|it| {
             it.number + MAX_WRITES_AFTER_REFUSAL < number
@@ -203,44 +199,42 @@ impl ResendGuard {
         self.refusals.push(Refusal {
             number,
             bytes: bytes.clone(),
-            effects: None,
             stands: false,
         });
         Poll::Ready(Err(Doubt::MayBeResent))
     }
 
-    /// The bytes that the admitted write with this cookie must not change.
-    pub fn earlier_effects(&self, cookie: u64) -> &[Range<u64>] {
-        let write = self.unanswered.iter().rfind(|it| it.cookie == cookie);
-        write.map_or(&[], |it| &it.earlier_effects)
+    /// The progress with which an admitted write, or a part of one, begins.
+    pub fn progress_of(&self, part: &Request) -> Progress {
+        self.ledger.lock().with_effects(|it| it.progress_of(part))
     }
 
-    /// The write with this cookie has failed in the part that begins at `offset`, after these bytes of that
-    /// part had taken effect.
-    pub fn handle_failure(&mut self, cookie: u64, offset: u64, mut effects: Vec<Range<u64>>) {
-        let Some(write) = self.unanswered.iter().find(|it| it.cookie == cookie) else {
+    /// The write with this cookie, or a part of it, has succeeded, or else has failed with this progress.
+    pub fn handle_outcome(&mut self, cookie: u64, part: &Request, failure: Option<&Progress>) {
+        let Some(write) = self.unanswered.iter_mut().find(|it| it.cookie == cookie) else {
             return;
         };
-        effects.extend(Some(write.bytes.start..offset).filter(|it| !it.is_empty()));
-        effects.extend_from_slice(&write.earlier_effects);
-        effects.sort_unstable_by_key(|it| it.start);
-        effects.dedup_by(|next, last| next.end <= last.end);
-        if !effects.is_empty() && self.refusals.iter().all(|it| it.number != write.number) {
-            self.refusals.push(Refusal {
-                number: write.number,
-                bytes: write.bytes.clone(),
-                effects: Some(effects),
-                stands: false,
-            });
+        (self.unflushed).handle_outcome(&write.bytes, &mut write.trail, part, failure);
+        if failure.is_none() && part.bytes().end == write.bytes.end {
+            (self.ledger.lock()).with_effects(|it| it.handle_success(&write.bytes));
         }
     }
 
     pub fn handle_flush(&mut self) {
         self.refusals.iter_mut().for_each(|it| it.stands = true);
+        let effects = self.unflushed.take_failed();
+        if !effects.is_empty() {
+            self.ledger.lock().add_effects(effects);
+        }
     }
 
     pub fn handle_read(&mut self, bytes: &Range<u64>) {
         self.end_refusals(|it| overlap(&it.bytes, bytes));
+        self.unflushed.handle_use(bytes);
+        // A tool that only looks at the volume says nothing of its guest.
+        if self.answers > 0 {
+            self.ledger.lock().with_effects(|it| it.handle_read(bytes));
+        }
     }
 
     fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
@@ -511,28 +505,24 @@ mod tests {
 
     #[test]
     fn only_a_flush_makes_a_write_the_copy_of_one_that_failed_halfway() {
-        let mut qemu = connect(&Host::new().start_gateway(BOOT));
-        // Returns what the earlier copies have done.
-        let fail = |qemu: &mut ResendGuard, offset, effects| {
-            let request = Request::Trim {
-                offset: 2,
-                length: 18,
-            };
-            qemu.handle_request(1);
-            let verdict = qemu.admit(1, &request.bytes(), &request, &mut None);
-            assert!(matches!(verdict, Poll::Ready(Ok(()))));
-            let earlier = qemu.earlier_effects(1).to_vec();
-            qemu.handle_failure(1, offset, effects);
-            qemu.handle_reply(1);
-            earlier
-        };
+        let host = Host::new();
+        let mut qemu = connect(&host.start_gateway(BOOT));
+        let [first, second] = [2, 4].map(|offset| Request::Trim { offset, length: 2 });
+        let is_copy = |guard: &ResendGuard| !guard.progress_of(&first).take_repeated().is_empty();
+        assert!(qemu.admit(1, &(2..6), &first, &mut None).is_ready());
+        qemu.handle_outcome(1, &first, None);
+        qemu.handle_outcome(1, &second, Some(&Progress::default()));
+        qemu.handle_reply(1);
+        assert!(!is_copy(&qemu));
+        qemu.handle_flush();
+        assert!(is_copy(&qemu));
 
-        assert_eq!(fail(&mut qemu, 4, vec![6..8, 10..12]), []);
-        for _ in 0..2 {
-            qemu.handle_flush();
-            assert_eq!(fail(&mut qemu, 4, Vec::new()), [2..4, 6..8, 10..12]);
-        }
-        assert_eq!(fail(&mut qemu, 2, Vec::new()), []);
+        drop(qemu);
+        let mut next = connect(&host.start_gateway(BOOT));
+        next.handle_read(&(0..3));
+        assert!(is_copy(&next) && write(&mut next, 1, 9));
+        next.handle_read(&(0..3));
+        assert!(!is_copy(&next));
     }
 
     #[test]

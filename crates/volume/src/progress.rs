@@ -3,13 +3,14 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use stonework_log::Tops;
 use stonework_task::first;
 
-use crate::{Error, Request};
+use crate::{Effect, Error, Request};
 
 /// The bytes of one request that have taken effect. Clones share them.
 ///
@@ -20,17 +21,19 @@ pub struct Progress(Rc<RefCell<State>>);
 #[derive(Default)]
 struct State {
     done: Tops<()>,
-    repeated: Tops<()>,
+    repeated: Vec<(Range<u64>, Arc<Effect>)>,
     is_in_doubt: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
 }
 
 impl Progress {
-    /// For a request that may repeat an earlier one, which failed after these bytes had taken effect.
-    pub fn repeating(effects: &[Range<u64>]) -> Self {
-        let mut state = State::default();
-        (effects.iter()).for_each(|run| state.repeated.raise(run.clone(), ()));
+    /// For a request that may repeat earlier ones, which have had these effects on these of its bytes.
+    pub fn repeating(repeated: Vec<(Range<u64>, Arc<Effect>)>) -> Self {
+        let state = State {
+            repeated,
+            ..State::default()
+        };
         Self(Rc::new(state.into()))
     }
 
@@ -48,15 +51,9 @@ impl Progress {
         done.runs(request.bytes()).map(|(run, ())| run).collect()
     }
 
-    /// The parts of the request that an earlier copy has made. From now on they count as done, so the caller
-    /// must refuse the request unless they still read as it would leave them.
-    pub fn take_repeated(&self, request: &Request) -> Vec<Request> {
-        let repeated = std::mem::take(&mut self.0.borrow_mut().repeated);
-        let own = repeated.runs(request.bytes()).map(|(run, ())| {
-            self.note(run.clone(), []);
-            request.clip(run)
-        });
-        own.collect()
+    /// Gives those to the first attempt.
+    pub fn take_repeated(&self) -> Vec<(Range<u64>, Arc<Effect>)> {
+        std::mem::take(&mut self.0.borrow_mut().repeated)
     }
 
     /// The requests that would finish this one, if a part of it has taken effect.
@@ -89,7 +86,7 @@ impl Progress {
     }
 
     /// These bytes have taken effect, but for those that are `left`.
-    pub(crate) fn note(&self, bytes: Range<u64>, left: impl IntoIterator<Item = Range<u64>>) {
+    pub fn note(&self, bytes: Range<u64>, left: impl IntoIterator<Item = Range<u64>>) {
         let mut undone = Tops::default();
         left.into_iter().for_each(|run| undone.raise(run, ()));
         for run in undone.gaps(bytes) {

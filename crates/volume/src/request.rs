@@ -64,7 +64,7 @@ impl Request {
     }
 
     /// What a write or a trim does to these of its bytes.
-    pub(crate) fn clip(&self, bytes: Range<u64>) -> Self {
+    pub fn clip(&self, bytes: Range<u64>) -> Self {
         match self {
             Self::Write { offset, data } => Self::Write {
                 offset: bytes.start,

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A sharer's write runs out of space halfway. The client flushes, and discards the range to make room (P35).
+
+The control leaves the flush out.
+"""
+
+from rig import M, Nbd
+from writes_kit import (
+    IS_CONTROL,
+    expect_enospc,
+    flush,
+    main,
+    sharers_beside_a_hog,
+    small_cluster,
+)
+
+
+def case() -> str | None:
+    with small_cluster() as c:
+        guest = Nbd(sharers_beside_a_hog(c)[0], timeout=200)
+        expect_enospc(guest.write(0, b"X" * (24 * M)))
+        outcomes = []
+        for _ in range(3):
+            if not IS_CONTROL:
+                flush(guest)
+            outcomes.append(guest.trim(0, 64 * M))
+        return f"three trims on full disks have ended with {outcomes}" if any(outcomes) else None
+
+
+main(case)

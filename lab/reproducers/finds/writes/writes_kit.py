@@ -1,0 +1,137 @@
+"""What the scripts beside this file have in common."""
+
+import errno
+import json
+import socket
+import struct
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from outcome import playing
+from rig import FLUSH, ZERO, Cluster, M, Nbd
+
+IS_CONTROL = "control" in sys.argv
+NO_HOLE = 2
+
+
+def main(case: Callable[[], str | None]) -> None:
+    """Runs the case, which returns what is wrong, or nothing."""
+    with playing():
+        wrong = case()
+    print(f"DEFECT: {wrong}" if wrong else "ok: the promise holds", flush=True)
+    sys.exit(1 if wrong else 0)
+
+
+def small_cluster() -> Cluster:
+    return Cluster(gateways=2, capacity=[32 * M] * 6, gateway_toml="wait_for_room_seconds = 0")
+
+
+def sharers_beside_a_hog(c: Cluster) -> list[str]:
+    """Returns two URIs of the shared volume "v". The volume "hog" leaves it room for some MiB, but not for 12."""
+    hog, end = Nbd(c.volume("hog", "1G"), timeout=200), 0
+    while not hog.write(end, b"h" * M):
+        end += M
+    assert hog.trim(0, 8 * M) == 0
+    c.sh("volume", "detach", "hog")
+    c.sh("volume", "create", "v", "--size", "256M")
+    uris = [c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1)]
+    probe = Nbd(uris[1], timeout=200)
+    c.wait(lambda: probe.write(255 * M, b"p" * 4096) == 0)
+    return uris
+
+
+def flush(disk: Nbd) -> None:
+    disk.s.sendall(Nbd.head(FLUSH, 0, 0))
+    assert disk.reply()[0] == 0
+
+
+def preallocate(disk: Nbd, offset: int, length: int) -> int:
+    disk.s.sendall(struct.pack(">IHHQQI", 0x25609513, NO_HOLE, ZERO, 0, offset, length))
+    return disk.reply()[0]
+
+
+def expect_enospc(outcome: int) -> None:
+    assert outcome == errno.ENOSPC, f"the write has ended with {outcome}, and not with ENOSPC"
+
+
+class Guest:
+    """A real QEMU with its default `werror`. Its test protocol drives a legacy virtio-blk disk, so no kernel is needed."""
+
+    PORTS, RING, HEADERS, STATUSES, DATA = 0xC000, 0x100000, 0x200000, 0x210000, 0x300000
+    PENDING = 0xFF
+
+    def __init__(self, c: Cluster, uri: str) -> None:
+        Path(c.d, "halt.rom").write_bytes(b"\xf4" * 65536)
+        (qtest, qtest_end), (monitor, monitor_end) = socket.socketpair(), socket.socketpair()
+        words = f"""qemu-system-x86_64 -accel tcg -m 64 -nodefaults -display none -bios {c.d}/halt.rom -qtest-log /dev/null
+            -chardev socket,id=qtest,fd={qtest_end.fileno()} -qtest chardev:qtest
+            -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
+            -drive file={uri},file.reconnect-delay=86400,format=raw,if=none,id=disk -device virtio-blk-pci,drive=disk,addr=4"""
+        c.p["qemu"] = subprocess.Popen(words.split(), pass_fds=[qtest_end.fileno(), monitor_end.fileno()])
+        qtest.settimeout(120)
+        monitor.settimeout(120)
+        self.qtest, self.monitor, self.requests = qtest.makefile("rw"), monitor.makefile("rw"), 0
+        self.ask("qmp_capabilities")
+        for register, value in ((0x10, self.PORTS), (4, 5)):
+            self.drive(f"outl 0xcf8 {1 << 31 | 4 << 11 | register}")
+            self.drive(f"outl 0xcfc {value}")
+        self.drive(f"outb {self.PORTS + 18} 3")
+        self.available = self.RING + 16 * int(self.drive(f"inw {self.PORTS + 12}"), 16)
+        self.drive(f"outl {self.PORTS + 8} {self.RING >> 12}")
+        self.drive(f"outb {self.PORTS + 18} 7")
+        self.drive(f"memset {self.DATA} {32 * M} {ord('X')}")
+
+    def drive(self, line: str) -> str:
+        print(line, file=self.qtest, flush=True)
+        answer = self.qtest.readline()
+        assert answer.startswith("OK"), answer
+        return answer[2:].strip()
+
+    def ask(self, command: str) -> dict:
+        print(json.dumps({"execute": command}), file=self.monitor, flush=True)
+        return next(it["return"] for it in map(json.loads, self.monitor) if "return" in it)
+
+    def poke(self, address: int, data: bytes) -> None:
+        self.drive(f"write {address} {len(data)} 0x{data.hex()}")
+
+    def write(self, offsets: range | list[int], length: int, kind: int = 1) -> None:
+        """Queues a write of X, or a request of another kind, for each offset, and then notifies the disk once."""
+        for offset in offsets:
+            header, status, first = self.HEADERS + 16 * self.requests, self.STATUSES + self.requests, 3 * self.requests
+            self.poke(header, struct.pack("<IIQ", kind, 0, offset // 512))
+            self.poke(status, bytes([self.PENDING]))
+            chain = [(header, 16, 1, first + 1), (self.DATA, length, 1, first + 2), (status, 1, 2, 0)]
+            self.poke(self.RING + 16 * first, b"".join(struct.pack("<QIHH", *it) for it in chain))
+            self.poke(self.available + 4 + 2 * self.requests, struct.pack("<H", first))
+            self.requests += 1
+        self.poke(self.available + 2, struct.pack("<H", self.requests))
+        self.drive(f"outw {self.PORTS + 16} 0")
+
+    def is_stopped(self) -> bool:
+        return self.ask("query-status")["status"] == "io-error"
+
+    def outcomes(self) -> bytes:
+        """Each write's status: 0 for success, 1 for an I/O error, or PENDING."""
+        return bytes.fromhex(self.drive(f"read {self.STATUSES} {self.requests}")[2:])
+
+    def is_at_rest(self) -> bool:
+        return self.is_stopped() or self.PENDING not in self.outcomes()
+
+    def carry_on(self, c: Cluster) -> bytes:
+        """Continues the guest until all its writes have ended."""
+
+        def has_ended() -> bool:
+            if self.is_stopped():
+                self.ask("cont")
+            return self.PENDING not in self.outcomes()
+
+        c.wait(has_ended)
+        return self.outcomes()
+
+
+def restart_cleanly(c: Cluster, gateway: str) -> None:
+    c.p[gateway].terminate()
+    assert c.p[gateway].wait() == 0
+    c.start(gateway)
