@@ -8,12 +8,14 @@
 
 mod admission;
 mod clones;
+mod introduction;
 pub mod next;
 mod proposals;
 mod replacement;
 mod sharing;
 
 pub use admission::Standing;
+pub use introduction::introduce;
 pub use proposals::{Relearned, propose, relearn};
 pub use replacement::{
     abandon_member, is_reinstating, may_dismiss_former, reinstate_former, replace_member,

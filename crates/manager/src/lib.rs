@@ -21,6 +21,7 @@ mod logs;
 mod long_polls;
 mod manager;
 mod names;
+mod new_volumes;
 mod origin;
 mod planner;
 mod quotas;

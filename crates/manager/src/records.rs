@@ -36,6 +36,7 @@ use crate::heartbeats::Heartbeats;
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
 use crate::long_polls::Link;
+use crate::new_volumes::Introductions;
 use crate::quotas::{self, Quotas};
 use crate::registry::Registry;
 use crate::spreading;
@@ -175,6 +176,7 @@ pub(crate) struct Records {
     shared_at: BTreeMap<VolumeId, Instant>,
     /// The checks have been begun up to this volume.
     checked_through: VolumeId,
+    pub(crate) introductions: Introductions,
 }
 
 impl Records {
@@ -344,10 +346,21 @@ impl Records {
             return;
         }
 
+        let now = parts.liveness.now();
         while let Some(ticket) = self.next_ticket(&mut work.queue) {
             match parts.judge(id, &ticket) {
                 Outcome::Nothing => self.answered.push((ticket.sender, id)),
                 Outcome::Wait => work.parked.push(ticket),
+                Outcome::Record(next)
+                    if (self.introductions).delay_record(
+                        parts.registry,
+                        parts.commands,
+                        &next,
+                        now,
+                    ) =>
+                {
+                    work.parked.push(ticket)
+                }
                 Outcome::Record(next) => {
                     work.stage = parts.propose(*next, Cause::Other, Some(ticket.sender));
                     return;

@@ -285,6 +285,10 @@ impl Cluster {
                     };
                     self.manager.handle_steward_report(stored, now);
                     is_busy = true;
+                } else if let StewardCommand::Introduce(credentials) = command {
+                    let done = StewardReport::Introduced(credentials.volume.id);
+                    self.manager.handle_steward_report(done, now);
+                    is_busy = true;
                 }
             }
         }

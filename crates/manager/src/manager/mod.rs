@@ -248,6 +248,11 @@ impl Manager {
                 }
                 self.claims.review(&mut self.registry, volume);
             }
+            StewardReport::Introduced(volume) => {
+                self.records.introductions.note_done(volume);
+                self.records.unpark();
+                self.release_early_requests();
+            }
             StewardReport::Outdated(volume) => {
                 self.recovery
                     .handle_volume(&mut self.registry, &mut self.records, volume)

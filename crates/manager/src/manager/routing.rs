@@ -22,7 +22,7 @@ const MIN_SHARED_LOG_LIFE: Duration = Duration::from_millis(50);
 /// How long a doubted admin's request waits for the servers, which are usually on their way.
 const DOUBT_WAIT: Duration = Duration::from_secs(3);
 
-/// How often the manager looks whether a new clone's record has reached its snapshot's servers.
+/// How often the manager looks whether a new volume's records have reached their servers.
 const WITNESS_WAIT: Duration = Duration::from_millis(5);
 
 impl Manager {
@@ -97,7 +97,16 @@ impl Manager {
             (Some(Principal::Admin), Request::Admin(request)) => self.apply(key, request).map(Some),
             (Some(Principal::Admin), Request::Once(stamp, request)) => {
                 let response = self.apply_once(key, stamp, request.clone());
-                if clones::awaits_witnesses(&self.registry, &self.liveness, &request, &response)? {
+                let (registry, liveness) = (&self.registry, &self.liveness);
+                if clones::awaits_witnesses(registry, liveness, &request, &response)?
+                    || self.records.introductions.delay_answer(
+                        registry,
+                        &mut self.commands,
+                        (&request, &response),
+                        borne.is_some(),
+                        liveness.now(),
+                    )?
+                {
                     let again = Held::Early(key, borne.unwrap_or(Request::Once(stamp, request)));
                     self.polls
                         .hold(link, self.liveness.now() + WITNESS_WAIT, again);

@@ -9,6 +9,7 @@ mod thread;
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
@@ -23,6 +24,9 @@ pub(crate) use self::thread::StewardThread;
 /// What all the closes together may take.
 const MEMORY_BYTES: usize = 256 << 20;
 
+/// An introduction is given up after this long, since its groups may have other members by then.
+pub(crate) const MAX_INTRODUCTION_TIME: Duration = Duration::from_secs(10);
+
 /// What the manager wants of its steward. It must not be passed on before the manager's changes of the
 /// same turn are durable.
 #[derive(Clone, Debug)]
@@ -32,6 +36,8 @@ pub enum StewardCommand {
     Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
     Relearn(Credentials, Term, LostMembers),
+    /// Have the groups of a new volume store these records.
+    Introduce(Credentials),
     /// Open the volume, close its log and release it.
     Settle(Credentials),
     /// Give that up.
@@ -59,6 +65,8 @@ pub enum StewardReport {
         term: Term,
         found: Relearned,
     },
+    /// Enough members of each of the volume's groups have stored its records.
+    Introduced(VolumeId),
     /// A member has refused a proposal with this record, which is newer than the manager's.
     Outdated(Verified<Volume>),
     /// A closer asks for something.
@@ -106,6 +114,19 @@ impl Steward {
                 let id = credentials.volume.id;
                 let work = relearn(Session::new(context, credentials), term, lost);
                 self.rounds.insert(id, self.spawn(driver, work));
+            }
+            StewardCommand::Introduce(credentials) => {
+                let (session, reports) = (Session::new(context, credentials), self.reports.clone());
+                let work = async move {
+                    let introduction = ledger::introduce(&session);
+                    let done = session
+                        .context()
+                        .timeout(MAX_INTRODUCTION_TIME, introduction)
+                        .await;
+                    let report = done.map(|()| StewardReport::Introduced(session.volume().id));
+                    reports.borrow_mut().extend(report);
+                };
+                context.spawn(work).detach();
             }
             StewardCommand::Settle(credentials) => {
                 let (volume, after) = (credentials.volume.id, credentials.volume.generation);

@@ -14,6 +14,7 @@ mod joiners;
 mod log_placement;
 mod membership;
 mod neighbours;
+mod new_volumes;
 mod pins_after_restores;
 mod pins_on_full_disks;
 mod racks;
