@@ -197,12 +197,13 @@ fn a_write_that_needs_the_leavers_receipt_outlives_the_undoing_of_its_move() {
     world.run_until(|world| world.group_of("v").contains(&LEAVER));
     assert!(!world.record("v").is_idle());
 
-    check_data(&mut world);
+    clones::open(&mut world, B, "v");
     assert_eq!(
         world.read(B, "v", 3 * MIB),
         Ok(4),
         "a promise is broken: Wrong: a write is lost"
     );
+    check_data(&mut world);
 }
 
 #[test]
