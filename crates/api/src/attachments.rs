@@ -46,8 +46,16 @@ pub(crate) async fn attach(
     Path((volume, host)): Path<(String, String)>,
     Body(NewAttachment { mode, force }): Body<NewAttachment>,
 ) -> Result<Json<Attachment>> {
+    let request = attach_request(volume, host.clone(), mode, force);
     // A library client opens the volume when it likes.
-    let is_gateway = get_host(caller.clone(), Path(host.clone())).await?.gateway;
+    let is_gateway = match get_host(caller.clone(), Path(host.clone())).await {
+        // Only the change spends the request's key.
+        Err(Error::Refused(refusal)) if refusal.kind == RefusalKind::NotFound => {
+            caller.after(refusal.clone()).ask(request).await?;
+            return Err(refusal.into());
+        }
+        outcome => outcome?.gateway,
+    };
     if force {
         caller.demand_key()?;
     }
@@ -68,7 +76,7 @@ pub(crate) async fn attach(
             ))),
         }
     };
-    (caller.ask_until(attach_request(volume, host.clone(), mode, force), judge)).await
+    caller.ask_until(request, judge).await
 }
 
 fn attach_request(volume: String, node: String, mode: Mode, force: bool) -> AdminRequest {
@@ -106,7 +114,16 @@ pub(crate) async fn detach(
         find(volume, &host).map_or(Ok(StatusCode::NO_CONTENT), |_| Err(undone()))
     };
     let node = Some(host.clone());
-    (caller.ask_until(AdminRequest::Detach { volume, node }, judge)).await
+    let name = volume.clone();
+    let outcome = (caller.ask_until(AdminRequest::Detach { volume, node }, judge)).await;
+
+    // A caller takes a host that is not found to be fenced. But the host may have been removed, or
+    // taken from the tenant, since a detach that is not yet confirmed.
+    if (outcome.as_ref()).is_err_and(|error| error.is(RefusalKind::NotFound)) {
+        let judge = |reply| check_fence(&reply!(reply, Volume));
+        (caller.ask_until(AdminRequest::ShowVolume { name }, judge)).await?;
+    }
+    outcome
 }
 
 fn find(volume: VolumeView, host: &str) -> Option<Attachment> {

@@ -1,5 +1,6 @@
 //! What sessions do when their attachment ends, when they move, and on full disks. The test plays the watcher and the disk.
 
+mod endings;
 mod sharers;
 
 use std::io::{Read, Write};
@@ -40,6 +41,7 @@ fn listed(number: u64) -> Attachment {
         snapshot: None,
         news: 1,
         is_unopened: false,
+        size_bytes: 0,
         reconnect_below_bytes: 0,
         proof: stonework_control::Proof {
             node: "a".into(),
