@@ -178,16 +178,32 @@ impl Opening {
         }
 
         let offset = start.next_multiple_of(SECTOR).min(end);
-        let length = (end - offset) / SECTOR * SECTOR;
-        let whole = Request::Trim { offset, length };
-        self.handle.attempt(whole, progress.clone()).await?;
-        for edge in [start..offset, offset + length..end] {
-            // A write would fill a hole, which no trim does.
-            let found = self.read(edge.clone()).await?;
-            if found.iter().any(|&byte| byte != 0) {
-                let zeros = &[0; SECTOR_BYTES][..found.len()];
-                self.rewrite(edge.start, zeros, progress.clone()).await?;
+        let mut trimmed = offset..offset + (end - offset) / SECTOR * SECTOR;
+
+        // A write would fill a hole, which no trim does, so only an edge with data gets one. A block must
+        // change all at once, so that write covers all that the request has of the edge's block.
+        let block_bytes = u64::from(self.handle.credentials().volume.block_bytes);
+        let mut written = Vec::new();
+        for edge in [start..trimmed.start, trimmed.end..end] {
+            if self.read(edge.clone()).await?.iter().any(|&byte| byte != 0) {
+                let block = edge.start / block_bytes * block_bytes;
+                written.push(block.max(start)..(block + block_bytes).min(end));
+                match block <= start {
+                    true => trimmed.start = block + block_bytes,
+                    false => trimmed.end = block,
+                }
             }
+        }
+        written.dedup();
+
+        if !trimmed.is_empty() {
+            let (offset, length) = (trimmed.start, trimmed.end - trimmed.start);
+            let trim = Request::Trim { offset, length };
+            self.handle.attempt(trim, progress.clone()).await?;
+        }
+        for Range { start, end } in written {
+            let zeros = vec![0; (end - start) as usize];
+            self.rewrite(start, &zeros, progress.clone()).await?;
         }
         Ok(Reply::Done)
     }
