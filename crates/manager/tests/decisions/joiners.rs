@@ -266,3 +266,31 @@ fn a_drain_ends_though_every_joiner_is_slower_than_the_limit() {
     }
     assert!(world.stored_parts(JOINER) + world.stored_parts(SPARE) >= held);
 }
+
+#[test]
+fn a_leaver_keeps_its_copy_through_a_power_cut_that_also_hits_its_joiner() {
+    let mut world = with_data(6);
+    begin_drain(&mut world, stores_nothing);
+    [LEAVER, JOINER].into_iter().for_each(|it| world.kill(it));
+    world.run(2 * PATIENCE);
+    assert!(!is_drained(&mut world));
+
+    [LEAVER, JOINER].into_iter().for_each(|it| world.start(it));
+    world.servers[JOINER].disk.limit(u64::MAX);
+    await_drain(&mut world, JOINER);
+}
+
+#[test]
+fn a_leaver_in_maintenance_keeps_its_copy_when_its_joiner_dies() {
+    let mut world = with_data(6);
+    begin_drain(&mut world, stores_nothing);
+    let (names, seconds) = (vec!["s0".into()], 3600);
+    (world.admin(AdminRequest::SetMaintenance { names, seconds })).unwrap();
+    [LEAVER, JOINER].into_iter().for_each(|it| world.kill(it));
+    world.add_server("rack-0");
+    world.run(2 * PATIENCE);
+    assert!(!is_drained(&mut world));
+
+    world.start(LEAVER);
+    await_drain(&mut world, SPARE);
+}
