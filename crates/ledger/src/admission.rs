@@ -35,6 +35,8 @@ struct Tenure {
     runs: Range<Start>,
     /// What the disk's last heartbeat in an admitted run said. It need be saved only now and then.
     position: u64,
+    /// Where the disk was told to go on when it last came back, until a heartbeat shows that it has.
+    offered_position: u64,
     /// Whether the latest run has this disk.
     is_present: bool,
 }
@@ -44,6 +46,7 @@ impl Tenure {
         Self {
             runs: start..Runs::END,
             position,
+            offered_position: position,
             is_present: true,
         }
     }
@@ -85,7 +88,7 @@ impl Standing {
         } else if report.is_admitted {
             let position = self.position().max(report.position.min(MAX_POSITION));
             let present = self.tenures.iter_mut().filter(|it| it.is_present);
-            present.for_each(|it| it.position = position);
+            present.for_each(|it| (it.position, it.offered_position) = (position, position));
             return None;
         }
 
@@ -104,8 +107,14 @@ impl Standing {
         let leapt = (self.position() + POSITION_LEAP).min(MAX_POSITION);
         mutant!(admit_former_disk => let leapt = self.position());
         for tenure in &mut self.tenures {
-            let positions = tenure.position.max(1)..tenure.position + POSITION_LEAP;
-            tenure.is_present = positions.contains(&position);
+            let is_reached = |&from: &u64| (from.max(1)..from + POSITION_LEAP).contains(&position);
+            let reached = [tenure.offered_position, tenure.position]
+                .into_iter()
+                .find(is_reached);
+            if let Some(reached) = reached {
+                (tenure.position, tenure.offered_position) = (reached, leapt);
+            }
+            tenure.is_present = reached.is_some();
             tenure.runs.end = tenure.runs.end.min(self.start);
         }
         self.tenures.push(Tenure::new(self.start, leapt));
