@@ -352,7 +352,7 @@ impl LogPlacer<'_> {
         let has_quorum = || self.speakers(volume) >= code.quorum();
         let salvaged = (self.registry.volumes[&volume.id].salvaged_log)
             .filter(|&(log, _)| log == volume.log.id && !has_quorum());
-        match salvaged.map(|(_, lost)| lost).or(given_up) {
+        match salvaged.map(|(_, lost)| lost.salvaged()).or(given_up) {
             Some(lost) => next::give_up_members(volume, lost),
             None => next::give_up_members(volume, LostMembers::default()).filter(|_| has_quorum()),
         }

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_index::{Changes, Cleaning};
-use stonework_map::{Afterwards, Credentials, GroupId, Mark, Petition, Share, Statement, Volume};
+use stonework_map::{
+    Afterwards, CatalogChange, Credentials, GroupId, Mark, Petition, Share, Statement, Volume,
+};
 use stonework_mutant::mutant;
 use stonework_segment::part_blocks;
 use stonework_task::{Session, first};
@@ -21,12 +23,17 @@ use crate::garbage::clean_and_release;
 use crate::litter::Litter;
 use crate::pack::Layout;
 use crate::petitioner::Petitioner;
+use crate::salvage::Survey;
 use crate::space::quota_parts;
 use crate::{Resources, Tuning, flatten, sharing};
 
 /// The numbers that a closer takes in its generation.
 const PACK_NUMBER: u64 = 1;
 const COMMIT_NUMBER: u64 = 2;
+
+/// The most segments of data that a close adds: those of notices, and its own. The rest of what a commit may
+/// add is for the index and the cleaner.
+const MAX_DATA_SEGMENTS: u64 = MAX_SEGMENTS.midpoint(CatalogChange::MAX_ADDS as u64);
 
 /// What was amiss in a log.
 #[derive(Clone, Copy, Debug, Default)]
@@ -116,7 +123,10 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     if !committer.manager.is_current(committer.generation) {
         return std::future::pending().await;
     }
-    let layout = Layout::new(&committer.segments, in_memory);
+    // A correct holder counts each unpacked part as a segment. A liar need not, and the commit must still fit.
+    let spare_segments = MAX_DATA_SEGMENTS - layer.segments.len() as u64;
+    let min_parts = blocks.div_ceil(spare_segments * part_blocks(volume.code) as u64);
+    let layout = Layout::with_min_parts(&committer.segments, in_memory, min_parts);
     let parts = parts(layer.extents.len() + layout.segments() as usize);
 
     let mut draft = committer.draft(COMMIT_NUMBER, afterwards);
@@ -200,7 +210,7 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
 
     let credentials = committer.session().credentials();
     let (mut layer, mut applied, mut unreadable) = (Layer::default(), 0, 0);
-    let mut room = Room::of(volume);
+    let (mut room, survey) = (Room::of(volume), Survey::new(committer.session()));
     for (name, entry) in &entries {
         let segments = entry.body.segments();
         let mark = Mark {
@@ -211,9 +221,8 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
             && layer.extents.len() as u64 <= MAX_RUNS;
         let is_proven = |placed| is_proven(placed, mark, &credentials);
         if is_within_bounds && segments.iter().all(is_proven) && room.take(segments) {
-            if committer.session().volume().is_being_salvaged()
-                && !are_readable(committer, segments).await
-            {
+            let lines = segments.iter().map(|placed| &placed.segment.line);
+            if committer.session().volume().is_being_salvaged() && survey.is_any_lost(lines).await {
                 unreadable += 1;
                 continue;
             }
@@ -230,22 +239,6 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
     };
     report(findings, volume);
     (layer, findings, unapplied)
-}
-
-/// A notice outlives more losses than its segment does. A salvage that applied it all the same would hide
-/// committed blocks behind some that nobody can read.
-async fn are_readable(committer: &Committer, segments: &[Placed]) -> bool {
-    for Placed { segment, runs } in segments {
-        let count: u64 = runs.iter().map(|run| run.end - run.start).sum();
-        let (line, blocks) = (&segment.line, Vec::from_iter(0..count as u16));
-        for part in blocks.chunks(part_blocks(line.shape.code())) {
-            let read = committer.segments.read(line, part, Priority::Guest);
-            if read.await.is_err() {
-                return false;
-            }
-        }
-    }
-    true
 }
 
 /// What the last commit has left of each quota. A liar that sends each segment to only n − f members can

@@ -38,6 +38,7 @@ mod progress;
 mod reader;
 mod request;
 mod resources;
+mod salvage;
 mod shared;
 mod sharing;
 mod snapshot;

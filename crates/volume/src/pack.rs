@@ -29,6 +29,15 @@ impl Layout {
     /// segments shrink with the room, and the quota can be used to its last part. A closer cannot know
     /// how the room is spread over several groups, so each of its parts is a segment.
     pub fn new(segments: &Segments, extents: impl IntoIterator<Item = Extent>) -> Self {
+        Self::with_min_parts(segments, extents, 1)
+    }
+
+    /// The same, but no segment except the last is smaller than this, whatever the room.
+    pub fn with_min_parts(
+        segments: &Segments,
+        extents: impl IntoIterator<Item = Extent>,
+        min_parts: u64,
+    ) -> Self {
         let volume = segments.session().volume();
         let (groups, part_blocks) = (volume.shares.len() as u64, part_blocks(volume.code) as u64);
         let mut free_parts = match volume.log.is_fenced && groups > 1 {
@@ -41,8 +50,9 @@ impl Layout {
             let mut next = extent.blocks.start;
             while next < extent.blocks.end {
                 if fillings.last().is_none_or(|last| last.room == 0) {
-                    let parts =
-                        (free_parts / groups).clamp(1, MAX_SEGMENT_BLOCKS as u64 / part_blocks);
+                    let parts = (free_parts / groups)
+                        .max(min_parts)
+                        .clamp(1, MAX_SEGMENT_BLOCKS as u64 / part_blocks);
                     free_parts = free_parts.saturating_sub(parts);
                     fillings.push(Filling {
                         room: parts * part_blocks,

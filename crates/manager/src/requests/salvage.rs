@@ -43,13 +43,25 @@ pub(crate) fn salvage(
 
     let servers = Vec::from_iter(missing.iter().map(|it| registry.server_name(it.1)));
     let servers = names::list(servers.iter().map(String::as_str));
+    // The fence would stop a holder's reads, and a closer would give writes up long before it could commit.
+    // A volume that has yet to be relearned may have left the groups that the manager knows.
+    let needs_relearning = registry.volumes[&id].needs_relearning;
+    let mut groups = volume.shares.iter().map(|it| registry.group(it.group));
+    if !volume.is_idle() && !needs_relearning && !groups.all(|it| liveness.can_write(it)) {
+        let message = format!(
+            "the log of {name} is missing {servers}, but too few servers are up to store what a salvage finds"
+        );
+        return Err(Refusal::new(RefusalKind::InUse, message).hint(
+            "first start the servers that are down, with empty disks if need be, or replace them",
+        ));
+    }
     if !force {
-        let risk = if registry.volumes[&id].needs_relearning {
+        let risk = if needs_relearning {
             "without them, any write since the manager's back-up may be lost"
         } else if volume.is_idle() {
             "it holds no writes, so none can be lost"
         } else if missing.len() <= 2 * volume.code.faults() {
-            "without them, the writes since its last commit are kept only if no other server lies"
+            "without them, a write since its last commit may be lost if another server has missed it or lies"
         } else {
             "without them, any write since its last commit may be lost"
         };

@@ -300,3 +300,92 @@ fn committed_data_outlives_all_the_servers_of_the_log() {
         assert_eq!(take_over_and_read(&mut world), [1, 0]);
     }
 }
+
+#[test]
+fn a_salvage_is_refused_while_no_commit_could_end_it() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    (0..2).for_each(|index| world.kill(index));
+    world.run(2 * HOLDER_GRACE);
+    assert_eq!(salvage(&mut world, true), Err(RefusalKind::InUse));
+    world.run(5 * SECOND);
+    assert_eq!(world.read(A, "v", 0).unwrap(), 1);
+}
+
+#[test]
+fn a_salvage_without_two_members_leaves_a_segment_out_only_if_a_third_has_missed_it() {
+    for (has_missed_it, is_dead) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::with_volume(6);
+        world.commit(A, "v");
+        world.run(2 * SECOND);
+        if has_missed_it {
+            world.kill(5);
+        }
+        world.write(A, "v", 0, MIB, 2).unwrap();
+        world.kill_host(A);
+        world.run(2 * SECOND);
+        world.wipe(0);
+        match is_dead {
+            true => world.kill(1),
+            false => world.wipe(1),
+        }
+        world.restart(5);
+        world.run(2 * HOLDER_GRACE);
+
+        salvage(&mut world, true).unwrap();
+        let expected = if has_missed_it { [1, 0] } else { [2, 2] };
+        assert_eq!(take_over_and_read(&mut world), expected);
+        let notes = world.status().notes;
+        let is_told = notes.iter().any(|it| it.contains("v HAS LOST"));
+        assert_eq!(is_told, has_missed_it);
+    }
+}
+
+#[test]
+fn a_disk_that_was_put_back_is_known_though_the_manager_has_saved_no_heartbeat_since() {
+    let mut world = with_unclosed_log(6);
+    world.kill(5);
+    world.kill(4);
+    for _ in 0..3 {
+        let disk = swap_disks(&mut world, 0..1, Vec::new()).remove(0);
+        world.kill(0);
+        world.servers[0].disk = disk;
+        let blank_run = world.servers[0].report.member.incarnation;
+        world.start(0);
+        world.run_until(|world| {
+            let report = &world.servers[0].report.member;
+            report.incarnation != blank_run && report.is_admitted
+        });
+        world.kill(0);
+        world.restart_manager();
+    }
+    world.start(0);
+    world.start(4);
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
+}
+
+/// An open bug. The restored manager gives the blank disk the range of positions that the true one has.
+#[test]
+#[should_panic(expected = "the disk that was put back is silent")]
+fn a_disk_that_came_after_the_back_up_speaks_for_its_logs_when_it_is_put_back() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    swap_disks(&mut world, 0..1, Vec::new());
+    world.wait_ok();
+    for _ in 0..100 {
+        world.write(A, "v", 4096, 4096, 2).unwrap();
+    }
+    world.kill_host(A);
+    let log = world.record("v").log.id;
+
+    world.kill(0);
+    world.start_manager_on(backup, Provenance::Backup);
+    let disks = swap_disks(&mut world, 0..1, Vec::new());
+    swap_disks(&mut world, 0..1, disks);
+    world.run_until(|world| world.resume(false).is_ok());
+    world.kill(5);
+    world.detach("v");
+    world.run(2 * HOLDER_GRACE);
+    let is_closed = world.record("v").log.id != log;
+    assert!(is_closed, "the disk that was put back is silent");
+}

@@ -9,9 +9,8 @@ const SEGMENTS: u64 = CatalogChange::MAX_ADDS as u64 / 4 * 3;
 const SEGMENTS_IN_NOTICE: u64 = 64;
 const BLOCKS_IN_ENTRY: u64 = 256;
 
-/// An open bug. Each entry goes to only four members, so the log holds half as much again as a correct one.
+/// Each entry goes to only four members, so the log holds half as much again as a correct one.
 #[test]
-#[should_panic(expected = "the volume does not open")]
 fn a_volume_opens_after_a_liar_has_left_many_segments_and_an_overfull_log() {
     let setup = Setup {
         blocks: 1 << 18,
