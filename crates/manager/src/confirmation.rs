@@ -149,8 +149,24 @@ impl Revoked<'_> {
     /// Refuses unless the revocations of the name's keys are confirmed.
     pub(crate) fn check_old_keys(self, name: &str) -> Result<(), Refusal> {
         self.check_revocations(name, |it| it.name == name)?;
+        self.check_no_old_key_has_a_grant(name)?;
         let server = self.registry.find_server(name);
         server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
+    }
+
+    /// Servers check a revocation only for their caller. The author of a shared entry has its right from a grant.
+    fn check_no_old_key_has_a_grant(self, name: &str) -> Result<(), Refusal> {
+        let registry = self.registry;
+        let attachments = registry.attachments_of(name).into_iter().flatten();
+        let unfenced = (attachments.map(|id| &registry.attachments[id]))
+            .find(|it| it.access.may_write() && !fence_holds(registry, self.liveness, it.volume));
+        match unfenced.filter(|_| registry.retired_keys.values().any(|it| it.name == name)) {
+            None => Ok(()),
+            Some(attachment) => Err(unconfirmed(&format!(
+                "an old key of {name} may still write {}, until enough servers of its log have the change",
+                registry.volumes[&attachment.volume].name
+            ))),
+        }
     }
 
     /// A member has its rights from the group's record alone, and a group changes one seat at a time.

@@ -96,10 +96,16 @@ impl Registry {
             if let AttachmentEntry {
                 volume,
                 snapshot: None,
+                access,
                 ..
             } = self.state.attachments[&id]
             {
                 self.want_fence(volume);
+                // Any attached host can relay an entry that the old key has signed, while its grant is valid.
+                if access.may_write() {
+                    let entry = self.want(volume);
+                    (entry.has_unknown_grants, entry.must_void_unknown_grants) = (true, true);
+                }
             }
         }
         self.events

@@ -52,7 +52,6 @@ fn change_key(world: &mut World, node: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the old key has overwritten an acknowledged write")]
 fn a_reader_cannot_write_with_a_sharers_key_that_was_changed() {
     let mut world = World::new(6);
     world.create("v", 4 * MIB).unwrap();
