@@ -194,7 +194,12 @@ impl CopyMonitor<'_> {
         let source = volume.clone();
         thread::Builder::new()
             .name("copier".into())
-            .spawn(move || sender.send(copy(&source, &shared)))?;
+            .spawn(move || {
+                let result = copy(&source, &shared);
+                // The last handle releases the volume. If the caller's detach came first, it would fence the log.
+                drop(source);
+                sender.send(result)
+            })?;
         let mut standstill = (0, Waiting::because(STANDSTILL));
         loop {
             let outcome = outcome.recv_timeout(POLL_INTERVAL);
