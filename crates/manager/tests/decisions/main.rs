@@ -3,6 +3,7 @@
 mod abridged_reports;
 mod admins;
 mod attachments;
+mod blank_witnesses;
 mod claims;
 mod clones;
 mod doubts;

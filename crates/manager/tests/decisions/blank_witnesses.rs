@@ -1,0 +1,61 @@
+//! A restored manager asks the log of its back-up for later records. A disk that came later knows of none.
+
+use stonework_control::ServerState;
+
+use crate::membership::drain;
+use crate::world::*;
+
+/// The volume is empty and idle in the back-up. It then moves to six new servers and is written. Those are
+/// down during the restore, and come back only if the manager waits for them. Returns what a host reads first.
+fn read_after_a_restore(are_old_disks_swapped: bool) -> u8 {
+    let mut world = World::new(6);
+    world.create("v", 4 * MIB).unwrap();
+    world.wait_ok();
+    let backup = world.manager.copy();
+
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    for index in 0..6 {
+        world.admin(drain(index)).unwrap();
+    }
+    world.run_until(|world| {
+        let views = world.server_views();
+        let drained = views.iter().filter(|it| it.state == ServerState::Drained);
+        drained.count() == 6
+    });
+    world.attach(A, "v", false).unwrap();
+    world.open(A, "v");
+    world.write(A, "v", 0, 4096, 1).unwrap();
+    world.commit(A, "v");
+    world.kill_host(A);
+    for index in (0..6).filter(|_| are_old_disks_swapped) {
+        world.wipe(index);
+        world.run(2 * SECOND);
+    }
+
+    (0..12).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, Provenance::Backup);
+    (0..6).for_each(|index| world.start(index));
+    world.vouch_for("manager");
+    world.run(2 * HOLDER_GRACE);
+    let reasons = world.status().reasons;
+    if reasons.iter().any(|it| it.contains("yet to relearn")) {
+        (6..12).for_each(|index| world.start(index));
+        world.run(2 * HOLDER_GRACE);
+    }
+    world.resume(true).unwrap();
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    world.read(B, "v", 0).unwrap()
+}
+
+#[test]
+fn a_restored_manager_follows_an_idle_volume_to_its_new_servers() {
+    assert_eq!(read_after_a_restore(false), 1);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "two records under one revision")]
+fn blank_disks_do_not_vouch_for_the_record_in_a_back_up() {
+    assert_eq!(read_after_a_restore(true), 1);
+}
