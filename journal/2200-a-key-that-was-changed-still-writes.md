@@ -2,10 +2,14 @@
 
 **Found by** two independent tests by models, of sharing and of the guards against faulty peers, on real processes.
 
-**How it shows.** A sharer's old key overwrites an acknowledged write after the change of that key was confirmed. That takes the leaked key and its grant, and a lying host with any attachment to the volume, even a read-only one.
+**How it showed.** A sharer's old key overwrote an acknowledged write after the change of that key was confirmed. That took the leaked key and its grant, and a lying host with any attachment to the volume, even a read-only one.
 
-**Cause.** The change of a key only fences the log. The attachment and the epoch of grants stay, so every later log honours the old key's grant. Servers check revocations for the caller, and not for an entry's author.
+**Cause.** The change of a key only fenced the log. The attachment and the epoch of grants stayed, so every later log honoured the old key's grant. Servers check revocations for the caller, and not for an entry's author.
 
-**Open.** An untried fix is to begin a new epoch of grants in each of the node's volumes, and confirm the change only then. A check of authors at the servers would not do, since readers must judge alike.
+**Fix.** The fence also begins a new epoch of grants, in each volume that the node may write. The change is confirmed only once those fences hold. A check of authors at the servers would not do, since readers must judge alike.
 
-**Test.** `a_reader_cannot_write_with_a_sharers_key_that_was_changed`, expected to fail. It passes with a detach in place of the change.
+Removing or revoking a node ends its attachments, which has always voided their grants. By reading, the confirmation of `revoke` still does not wait for those records.
+
+**Test.** `a_reader_cannot_write_with_a_sharers_key_that_was_changed`.
+
+**Cost.** The volume's other hosts need new grants from the manager. The change stays unconfirmed while one of those logs lacks a quorum.

@@ -2,15 +2,12 @@
 
 **Found by** an independent test of the clients, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A volume was detached, and two servers died. `export --live` worked, but a plain `export` after it hung, and so did every later one. Since `--live` reads a snapshot, the script no longer gets there. It failed in another way, now and then: the plain export worked, and the `--live` after it hung.
 
-- **Kind:** hang. **Promise:** P19 ("a cleanly detached volume is readable").
-- **Script:** `an_export_with_two_servers_down_hangs_and_leaves_the_volume_unreadable.py`.
-- **Trigger:** ordinary faults, and an admin who only reads. The volume is detached and `ok`. Two servers die. `export --live` works. A plain `export` then hangs, and after Ctrl-C so does `export --live`.
-  A plain export works if no reader has come before it. Seen once as well: after a default `attach` to a gateway, a read and a `detach`, a read-only attachment is not served.
-- **Cause:** the reader leaves a shared log without room, and a volume "leaves shared mode only by a close" (`crates/ledger/src/sharing.rs:5`, `16`). `export` attaches exclusively though it never writes (`crates/stonework/src/image/export.rs:52-56`).
-  Its opening fences the log. The close needs five servers, and nothing takes the fence back.
-- **Shown:** 4 of 4. **Control** (`--live` both times): 0 of 4.
-- **Fix:** a log that never had room has no entries, so it needs no quorum to be left. And let `export` be a reader that keeps writers out.
+**Cause of the race.** An export holds the volume, and its last handle releases it. The copying thread sent its result before it dropped its handle. If the command's detach won that race, it fenced the log, whose close needs five servers.
 
-**Test.** `lab/reproducers/finds/clients/an_export_with_two_servers_down_hangs_and_leaves_the_volume_unreadable.py`, which is expected to fail.
+**Fix.** The thread drops its handle first. That costs nothing.
+
+**Test.** `lab/reproducers/finds/clients/an_export_with_two_servers_down_hangs_and_leaves_the_volume_unreadable.py`.
+
+**What remains, by reading.** An export that is killed still leaves a fenced log. And a reader of the volume itself still leaves a shared log, which the next holder can leave only by a close. A log that never had room has no entries, so it should need no quorum to be left.
