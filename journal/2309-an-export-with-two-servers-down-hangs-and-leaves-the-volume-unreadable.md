@@ -6,7 +6,7 @@
 
 **Cause of the race.** An export holds the volume, and its last handle releases it. The copying thread sent its result before it dropped its handle. If the command's detach won that race, it fenced the log, whose close needs five servers.
 
-**Fix.** The thread drops its handle first. That costs nothing.
+**Fix.** The thread drops its handle first. That costs nothing. Side by side on a loaded machine, the script failed 5 times in 20 on a tree from before this series of fixes, and never in 20 with this one.
 
 **Test.** `lab/reproducers/finds/clients/an_export_with_two_servers_down_hangs_and_leaves_the_volume_unreadable.py`.
 
