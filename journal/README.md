@@ -107,6 +107,12 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2004](2004-a-restore-gave-servers-up-unasked.md) | A restore gave servers up that no admin had named |
 | [2005](2005-a-way-out-for-a-log-without-a-quorum.md) | No command opened a volume whose log had lost more than 2f members |
 | [2006](2006-a-stray-page-cost-a-whole-chunk.md) | A page that had gone astray cost a whole chunk of the journal |
+| [2007](2007-a-salvage-kept-a-stale-verdict.md) | A salvage dropped writes that every server had |
+| [2008](2008-a-salvage-hid-committed-data.md) | A salvage hid committed data behind a write that nobody could read |
+| [2009](2009-a-salvage-stopped-a-guests-reads.md) | A salvage beside two dead servers stopped a guest's reads |
+| [2010](2010-disks-that-were-put-back-twice.md) | Disks that were put back twice stayed silent |
+| [2011](2011-a-disk-that-is-put-back-after-a-restore.md) | A disk that is put back after a restore stays silent |
+| [2012](2012-blank-disks-vouch-for-a-back-up.md) | After a restore, blank disks vouch for the back-up's record |
 | [2020](2020-a-refused-write-shows-through-a-merge.md) | A refused write shows through a merge |
 | [2021](2021-a-refusal-for-a-block-that-was-replaced.md) | A refusal for a block that was replaced already |
 | [2022](2022-qemu-repeats-a-write-after-enospc.md) | QEMU repeats a write after ENOSPC |
