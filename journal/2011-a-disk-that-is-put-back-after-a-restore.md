@@ -8,4 +8,4 @@
 
 **Open.** No fix was built. A leap that depends on the term would keep the ranges apart, but the manager must then also tell a disk that it never knew from an old copy of one that it did. That takes an id for each disk, in the report and in the admission.
 
-**Test.** `a_disk_that_came_after_the_back_up_speaks_for_its_logs_when_it_is_put_back`, expected to fail.
+**Test.** `a_disk_that_came_after_the_back_up_speaks_for_its_logs_when_it_is_put_back`, expected to fail. It passes if the server starts on its true disk at once.

@@ -8,6 +8,8 @@
 
 **Cause.** A member answers `Promise` whatever its disk, so it calls the record that it has just been shown the newest.
 
-**Open.** The fix is that a disk which came after a seat does not answer for it. Every start of a manager asks that question, so only a restored one should be refused, which changes the protocol. A salvage must then also lift the refusal, or a volume whose old disks are all gone could be neither used nor deleted.
+**Open.** One fix was tried and taken back: a disk that came after its seat refuses `Promise`, unless it has a newer record. The test then reached no fork, but its attach after `resume --force` was refused. So was that of `a_restored_manager_does_not_make_a_new_disk_speak_for_an_older_log`. Neither refusal was traced, and the manager's other decisions passed.
+
+Every start of a manager asks that question, so by reading, one blank disk and one dead server would stall even an idle volume after a plain restart. Only a restored manager should be refused, which changes the protocol. A salvage must then also lift the refusal, or a volume whose old disks are all gone could be neither used nor deleted.
 
 **Test.** `blank_disks_do_not_vouch_for_the_record_in_a_back_up`, expected to fail. Beside it, the same story passes if the old servers keep their disks.
