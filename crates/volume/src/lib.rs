@@ -39,6 +39,7 @@ mod progress;
 mod reader;
 mod request;
 mod resources;
+mod salvage;
 mod shared;
 mod sharing;
 mod snapshot;
