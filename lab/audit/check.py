@@ -162,11 +162,11 @@ def check_blocks(calls, units_per_block):
                     yield "torn", f"{read} saw a mix of {mixed[0][0]} and {mixed[0][1]}"
 
 
-def refused_repeats(calls, shared_volumes):
+def refused_repeats(calls, all_marks, shared_volumes):
     """The sharers' writes that got EIO, and that a gateway could not tell from a second copy."""
-    shared = [call for call in calls if call.volume in shared_volumes and call.kind == "write"]
-    writes = {second_copies.Write(call[:2], call.connection, *call[3:9]): call for call in shared}
-    return [writes[write] for write in second_copies.excused(list(writes))]
+    shared = [call for call in calls if call.volume in shared_volumes]
+    plain = [second_copies.Call(call[:2], call.connection, *call[2:9]) for call in shared]
+    return [shared[index] for index in second_copies.excused(plain, all_marks)]
 
 
 def check_phase(name, expectation, begin, end, calls, turns, onlookers, excused):
@@ -203,7 +203,7 @@ def violations(history):
     changes = [mark for mark in all_marks if mark[1] in ("moving", "holder", "sharing")]
     turns = {volume: [mark for mark in changes if mark[2] == volume] for volume in volumes}
     onlookers = {mark[2] for mark in all_marks if mark[1] == "onlooker"}
-    excused = refused_repeats(calls, {volume for volume, (*_, access) in volumes.items() if access == "shared"})
+    excused = refused_repeats(calls, all_marks, {volume for volume, (*_, access) in volumes.items() if access == "shared"})
     phases = [mark for mark in all_marks if mark[1] == "phase"]
     for (begin, _, name, expectation), (end, *_) in zip(phases, phases[1:] + [[math.inf]]):
         yield from check_phase(name, expectation, begin, end, calls, turns, onlookers, excused)

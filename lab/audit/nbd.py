@@ -7,12 +7,13 @@ import struct
 import time
 from urllib.parse import urlparse
 
-READ, WRITE, FLUSH, TRIM, WRITE_ZEROES = 0, 1, 3, 4, 6
+READ, WRITE, DISCONNECT, FLUSH, TRIM, WRITE_ZEROES = 0, 1, 2, 3, 4, 6
 REQUEST = struct.Struct(">IHHQQI")
 REPLY = struct.Struct(">IIQ")
 REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
 OPTION_EXPORT_NAME = 1
 FIXED_NEWSTYLE_NO_ZEROES = 3
+DISCONNECT_SECONDS = 5
 
 
 class Lost(Exception):
@@ -23,7 +24,28 @@ class Refused(Exception):
     """The server answered with an error number."""
 
 
-class Connection:
+class Ending:
+    """Tells `on_end`, once, whether a connection was lost or has disconnected. A subclass has `writer` and `receiver`."""
+
+    on_end, is_leaving = None, False
+
+    async def disconnect(self):
+        """For a client that has all its replies. Waits until the server has hung up."""
+        if not self.writer.is_closing():
+            self.is_leaving = True
+            self.writer.write(REQUEST.pack(REQUEST_MAGIC, 0, DISCONNECT, 0, 0, 0))
+            await asyncio.wait([self.receiver], timeout=DISCONNECT_SECONDS)
+
+    def note_end(self, cause=None):
+        on_end, self.on_end = self.on_end, None
+        if on_end:
+            has_left = self.is_leaving and isinstance(cause, EOFError) and not self.writer.is_closing()
+            # A server that had hung up already answers with a reset.
+            has_left = has_left and not self.writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            on_end("disconnected" if has_left else "lost")
+
+
+class Connection(Ending):
     """Several requests may be in flight. None ever times out: a slow answer is still an answer to check."""
 
     def __init__(self, reader, writer, size):
@@ -74,11 +96,15 @@ class Connection:
                 del self.waiting[cookie]
                 if not answer.done():
                     answer.set_exception(Refused(error)) if error else answer.set_result(data)
-        except (OSError, EOFError):
+        except (OSError, EOFError) as cause:
+            self.note_end(cause)
             self.writer.close()
             for answer, _ in self.waiting.values():
                 if not answer.done():
                     answer.set_exception(Lost())
+        finally:
+            self.note_end()
 
     def close(self):
+        self.note_end()
         self.writer.close()

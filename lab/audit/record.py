@@ -58,6 +58,11 @@ def open_log(history):
     return open(Path(history, f"calls-{os.getpid()}-{time.monotonic_ns()}"), "w", buffering=1)
 
 
+def mark_its_end(log, connection):
+    """Has the log's history say how this connection of a sharer ends, which second_copies.py needs."""
+    connection.on_end = lambda how: mark(Path(log.name).parent, how, connection.opened)
+
+
 class Guest:
     """Uses one volume through one gateway."""
 
@@ -78,6 +83,8 @@ class Guest:
     async def call(self, connection, command, first, count):
         value = next(write_ids) if command == nbd.WRITE else ZEROS
         data = b"".join(contents(self.volume, self.unit, first + i, value) for i in range(count if value else 0))
+        if self.is_sharer and command != nbd.READ:
+            mark_its_end(self.log, connection)
         outcome, start = "open", time.monotonic()
         try:
             data = await connection.call(command, first * self.unit, count * self.unit, data)
@@ -129,6 +136,8 @@ class Guest:
         for first in range(0, int(connection.size // self.unit * share), count):
             if (outcome := await self.call_or_retry(connection, command, first, count)) != "ok":
                 raise SystemExit(f"{self.uri}: {outcome}")
+        if connection.on_end:
+            await connection.disconnect()
 
 
 async def run(arguments, log):

@@ -19,7 +19,7 @@ from urllib.parse import parse_qs, urlparse
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "audit"))
 import record
-from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Lost, Refused
+from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Ending, Lost, Refused
 
 FLUSH, STATUS = 3, 7
 OPT_GO, OPT_STRUCTURED_REPLY, OPT_SET_META_CONTEXT = 7, 8, 10
@@ -44,7 +44,7 @@ class Attachment(NamedTuple):
     role: str  # exclusive, shared, read-only or standby
 
 
-class Link:
+class Link(Ending):
     """One connection, with structured replies and `base:allocation`. No request times out."""
 
     @classmethod
@@ -107,8 +107,11 @@ class Link:
                     error = struct.unpack_from(">I", data)[0] if word & 0x8000 else 0
                 if (answer := self.waiting.pop(cookie, None)) and not answer.done():
                     answer.set_exception(Refused(error)) if error else answer.set_result(data)
-        except (OSError, EOFError):
+        except (OSError, EOFError) as cause:
+            self.note_end(cause)
             self.close()
+        finally:
+            self.note_end()
 
     def fail(self):
         for answer in self.waiting.values():
@@ -117,6 +120,7 @@ class Link:
         self.waiting.clear()
 
     def close(self):
+        self.note_end()
         self.writer.transport.abort()
         self.fail()
 
@@ -145,6 +149,8 @@ class Guest:
             (command, first * self.unit, count * self.unit, self.payload(first, count, value))
             for (command, first, count), value in zip(calls, ids)
         ]
+        if self.attachment.role == "shared" and any(command not in (READ, STATUS) for command, *_ in calls):
+            record.mark_its_end(self.log, link)
         start = time.monotonic()
         answers = link.send(requests)
         return await asyncio.gather(*(self.note(link, start, *each) for each in zip(calls, ids, answers)))

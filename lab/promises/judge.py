@@ -31,6 +31,8 @@ from record import JUNK, marks
 from register import Access, first_unexplained
 
 EIO, ENOSPC = second_copies.EIO, "error 28"
+# A record that is not linearizable breaks these promises, whatever else it breaks.
+NOT_LINEARIZABLE = ["P1", "P2"]
 
 
 class Call(NamedTuple):
@@ -96,17 +98,17 @@ def check_units(calls, exclusive, heirs):
         unbounded = [access if access.certain else access._replace(end=math.inf) for access in accesses]
         newest = max((source.end for source in sources), default=-math.inf)
         if not writes:
-            promises = ["P4", "P3"]
+            promises = [*NOT_LINEARIZABLE, "P4", "P3"]
         elif culprit.value == JUNK or culprit.value and not sources:
-            promises = ["P3"]
+            promises = [*NOT_LINEARIZABLE, "P3"]
         elif not first_unexplained(unbounded):
             promises = sorted({dead[source] for source in sources if dead.get(source)}) or ["P40"]
         elif not first_unexplained([access for access in accesses if access not in statuses]):
             promises = ["P48"]
         elif later := [w for w in writes if w.certain and newest < w.start and w.end < culprit.start]:
-            promises = ["P1", "P2"] + ["P47"] * all(not write.value for write in later)
+            promises = NOT_LINEARIZABLE + ["P47"] * all(not write.value for write in later)
         else:
-            promises = ["P2"]
+            promises = NOT_LINEARIZABLE
         before = sorted(access for access in accesses if access.start <= culprit.end)[-5:]
         for promise in promises:
             yield promise, f"unit {index}: {culprit}, written by {sources[-1:]}, after {before}"
@@ -151,12 +153,12 @@ def check_first_reads(calls, heirs):
 
 def check_blocks(calls, units_per_block):
     plain = [check.Call(call.volume, call.who, *call[3:]) for call in calls if call.kind != "status"]
-    yield from (("P3", text[:600]) for _, text in check.check_blocks(plain, units_per_block))
+    for _, text in check.check_blocks(plain, units_per_block):
+        yield from ((promise, text[:600]) for promise in (*NOT_LINEARIZABLE, "P3"))
 
 
-def refused_repeats(calls):
-    writes = {second_copies.Write(call.who, call.opened, *call[4:]): call for call in calls if call.kind == "write"}
-    return [writes[write] for write in second_copies.excused(list(writes))]
+def refused_repeats(calls, all_marks):
+    return [calls[index] for index in second_copies.excused([second_copies.Call(*call[1:]) for call in calls], all_marks)]
 
 
 def violations(calls, all_marks):
@@ -167,7 +169,7 @@ def violations(calls, all_marks):
         own = [call for call in calls if call.volume == volume]
         heirs = [(at, who) for at, _, name, who in of_kind("heir") if name == volume]
         times = [at for at, _ in heirs] + [math.inf]
-        found, excused = [], refused_repeats(own) if access == "shared" else []
+        found, excused = [], refused_repeats(own, all_marks) if access == "shared" else []
         for call in own:
             ends = ending.get(call.who, math.inf)
             is_new = call.kind == "write" and call.first + call.count > new_from.get(volume, math.inf)

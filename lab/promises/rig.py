@@ -249,6 +249,9 @@ class Rig(storms.RelayedCluster):
 
             for link in links.values():
                 if link.done():
+                    # A sharer's bare hang-up would excuse later errors.
+                    if link.result().on_end and not bad:
+                        await link.result().disconnect()
                     link.result().close()
             rest = asyncio.all_tasks() - {asyncio.current_task()}
             for task in rest:

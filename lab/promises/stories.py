@@ -1154,7 +1154,7 @@ def planted_records(c):
     dead, takeover = a._replace(outcome="lost"), [[3, "ending", "a"], [4, "heir", "v", "b"]]
     for promise, calls, marks in [
         ("P3", [a, b, call("a", 0, "read", 2, 5, "ok", [1, 2])], []),
-        ("P4", [call("a", 0, "read", 1, 5, "ok", [record.JUNK])], []),
+        *((promise, [call("a", 0, "read", 1, 5, "ok", [record.JUNK])], []) for promise in ("P1", "P2", "P4")),
         ("P22", [call("a", 0, "read", 1, 5, "error 5", [])], []),
         ("P39", [call("a", 0, "write", 1, 5, "ok", 1)], takeover),
         ("P40", [dead, call("b", 4, "read", 1, 5, "ok", [0]), call("b", 4, "write", 1, 7, "ok", 2), call("b", 4, "read", 1, 9, "ok", [1])], takeover),
@@ -1168,3 +1168,8 @@ def planted_records(c):
     ]:
         found = {found for found, _ in judge.violations(calls, [[0, "volume", "v", 2048, 4096, "exclusive"], *marks])}
         c.verdict(promise, promise not in found, "CONTROL: a planted record")
+
+    refused = call("a", 4, "write", 2, 5, judge.EIO, 2)
+    for ends in [], [[3, "disconnected", 0]], [[3600, "lost", 0]]:
+        found = {found for found, _ in judge.violations([a, refused], [[0, "volume", "v", 4096, 4096, "shared"], *ends])}
+        c.verdict("P22", "P22" not in found, "CONTROL: a planted record of a sharer's EIO with no lost connection behind it")

@@ -11,6 +11,7 @@ import json
 import os
 import queue
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -32,6 +33,7 @@ import qemu_stories
 import snapshot_stories
 import stories
 import tenant_stories
+from judge import NOT_LINEARIZABLE
 from rig import Rig
 
 PORTS_PER_JOB = 200
@@ -113,6 +115,8 @@ AUDIT = {
     "managers": "P54 P55 P56",
     "bounds": "P61",
 }
+# How lab/audit/check.py and `stonework-lab check` say that a record is not linearizable.
+NOT_LINEARIZABLE_LINE = re.compile(r"VIOLATED \d+ times: (order|junk|torn)|the history breaks a promise")
 
 TITLES = """an acknowledged write is never lost; reads are linearizable; nothing is read that nobody fully wrote;
 unwritten blocks are zeros; a liar's block reads alike for all; no answer without a quorum; calls end beside f faulty servers;
@@ -189,6 +193,8 @@ def run(arguments, ports, part, name):
         verdicts, problems = json.loads(Path(f"{directory}.json").read_text())
     else:
         verdicts, problems = [], ["it left no verdicts"]
+    if NOT_LINEARIZABLE_LINE.search(Path(f"{directory}.log").read_text(errors="replace")):
+        verdicts += [[promise, False, f"the record is not linearizable, see {name}.log"] for promise in NOT_LINEARIZABLE]
 
     broken = sorted({promise for promise, holds, _ in verdicts if not holds}, key=lambda promise: int(promise[1:]))
     if part == "control":

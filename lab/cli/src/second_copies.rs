@@ -1,6 +1,9 @@
 //! Which of a sharer's writes its gateway may refuse as a second copy, by the rule in docs/GUESTS.md.
 //!
-//! The loads never write the same data twice, so only their zeros can equal an earlier write.
+//! Only a connection that was *lost* after a write to that place excuses an error for data. It is lost if it has ended
+//! without the gateway having read its `NBD_CMD_DISC`. One that is still open excuses an equal write, and the loads
+//! never write the same data twice, so that means zeros.
+//!
 //! `lab/audit/second_copies.py` applies the same rule to a finished record.
 
 use std::collections::{BTreeSet, HashMap};
@@ -36,7 +39,17 @@ struct Connection {
     answered_at: Vec<u64>,
     flushed_at: u64,
     refusals: Vec<Refusal>,
-    has_ended: bool,
+    /// When the latest request that has succeeded was sent. The connection had not been lost by then.
+    served_at: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Open,
+    Lost,
+    DisconnectedAt(u64),
 }
 
 /// One connection's writes to one place.
@@ -57,6 +70,8 @@ struct Refusal {
 
 impl Connection {
     fn is_remembered(&self, place: &Place, at: u64) -> bool {
+        // A connection may get answers after its loss, and those make the gateway forget nothing.
+        let at = at.min(self.served_at);
         self.places.get(place).is_some_and(|writes| {
             let last_answer = writes.sent_before_success + REMEMBERED_WRITES - 1;
             writes.open > 0 || self.answered_at.get(last_answer).is_none_or(|&it| it > at)
@@ -75,20 +90,44 @@ impl Connection {
 impl Attachment {
     /// A lost connection excuses one refusal of data at each of its places.
     fn excuse(&mut self, own: usize, place: &Place, sent_at: u64) -> bool {
+        let (bytes, is_zeros) = place;
         let mut open = BTreeSet::new();
         for (index, other) in self.connections.iter_mut().enumerate() {
             if index == own || !other.is_remembered(place, sent_at) {
                 continue;
             }
-            let writes = other.places.get_mut(place).expect("it is remembered");
-            if place.1 || other.has_ended && !std::mem::replace(&mut writes.has_excused, true) {
+            let excuses = match other.stage {
+                // A refusal that stands outlasts its connection.
+                Stage::DisconnectedAt(at) => {
+                    *is_zeros && (sent_at < at || other.has_standing_refusal(bytes, sent_at))
+                }
+                _ if *is_zeros => true,
+                Stage::Lost => {
+                    let writes = other.places.get_mut(place).expect("it is remembered");
+                    !std::mem::replace(&mut writes.has_excused, true)
+                }
+                Stage::Open => {
+                    open.insert(index);
+                    false
+                }
+            };
+            if excuses {
                 return true;
             }
-            open.extend((!other.has_ended).then_some(index));
         }
         let is_in_doubt = !open.is_empty();
         self.doubts.extend(is_in_doubt.then_some((self.now, open)));
         is_in_doubt
+    }
+
+    /// The connection had not been lost at this time. Fails if that leaves a refusal without an excuse.
+    fn rule_out(&mut self, index: usize, at: u64) -> Result<(), String> {
+        for (refused_at, lost) in &mut self.doubts {
+            if *refused_at < at && lost.remove(&index) && lost.is_empty() {
+                return Err("a write got EIO, and no lost connection had written there".into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -103,7 +142,8 @@ impl SecondCopies {
     }
 }
 
-/// Is told what one connection sends and gets. Drop it when the connection ends.
+/// Is told what one connection sends and gets. Drop it when the connection ends, which counts as a loss
+/// unless [`Self::note_disconnect`] came first.
 pub(crate) struct Witness {
     attachment: SecondCopies,
     index: usize,
@@ -133,22 +173,24 @@ impl Witness {
 
     /// Fails if this shows that an earlier refusal had no lost connection behind it.
     pub fn note_success(&self, request: Request, sent_at: u64) -> Result<(), String> {
-        let Some(place) = place_of(request) else {
-            return Ok(());
-        };
         self.with(|attachment| {
             let own = &mut attachment.connections[self.index];
-            own.answered_at.push(attachment.now);
-            let writes = own.places.get_mut(&place).expect("it was noted");
-            writes.open -= 1;
-            writes.sent_before_success = own.sent_writes;
-
-            for (refused_at, lost) in &mut attachment.doubts {
-                if *refused_at < sent_at && lost.remove(&self.index) && lost.is_empty() {
-                    return Err("a write got EIO, and no lost connection had written there".into());
-                }
+            own.served_at = own.served_at.max(sent_at);
+            if let Some(place) = place_of(request) {
+                own.answered_at.push(attachment.now);
+                let writes = own.places.get_mut(&place).expect("it was noted");
+                writes.open -= 1;
+                writes.sent_before_success = own.sent_writes;
             }
-            Ok(())
+            attachment.rule_out(self.index, sent_at)
+        })
+    }
+
+    /// The gateway has read `NBD_CMD_DISC`, and has hung up. Fails like [`Self::note_success`].
+    pub fn note_disconnect(&self) -> Result<(), String> {
+        self.with(|attachment| {
+            attachment.connections[self.index].stage = Stage::DisconnectedAt(attachment.now);
+            attachment.rule_out(self.index, attachment.now)
         })
     }
 
@@ -179,7 +221,12 @@ impl Witness {
 
 impl Drop for Witness {
     fn drop(&mut self) {
-        self.with(|attachment| attachment.connections[self.index].has_ended = true);
+        self.with(|attachment| {
+            let own = &mut attachment.connections[self.index];
+            if own.stage == Stage::Open {
+                own.stage = Stage::Lost;
+            }
+        });
     }
 }
 
@@ -239,7 +286,27 @@ mod tests {
             let attachment = SecondCopies::default();
             let (one, other) = (attachment.connect(), attachment.connect());
             assert!(may_succeed(&one, command, 0) && may_fail(&other, command, 0));
-            assert_eq!(may_succeed(&one, Write, 9), command == Trim);
+            assert_eq!(may_succeed(&one, Read, 9), command == Trim);
+        }
+    }
+
+    #[test]
+    fn a_connection_that_is_idle_until_it_disconnects_excuses_no_data() {
+        let attachment = SecondCopies::default();
+        let (idle, other) = (attachment.connect(), attachment.connect());
+        assert!(may_succeed(&idle, Write, 0) && may_fail(&other, Write, 0));
+        assert!(idle.note_disconnect().is_err());
+    }
+
+    #[test]
+    fn a_connection_that_has_disconnected_excuses_nothing() {
+        for command in [Trim, Write] {
+            let attachment = SecondCopies::default();
+            let old = attachment.connect();
+            assert!(may_succeed(&old, command, 0));
+            old.note_disconnect().unwrap();
+            drop(old);
+            assert!(!may_fail(&attachment.connect(), command, 0));
         }
     }
 }

@@ -86,8 +86,9 @@ pub(super) fn run(fuzz: &Fuzz, number: usize, mut rng: impl Rng) {
             changed: Condvar::new(),
         };
         std::thread::scope(|scope| {
-            scope.spawn(|| connection.receive(&mut unanswered));
+            let receiver = scope.spawn(|| connection.receive(&mut unanswered));
             connection.send(target, &mut rng);
+            connection.leave(|| receiver.join().expect("the receiver does not panic"));
         });
     }
 }
@@ -139,6 +140,18 @@ fn connect(target: &Target) -> io::Result<TcpStream> {
     }
     stream.set_read_timeout(Some(HANG))?;
     Ok(stream)
+}
+
+fn header(command: u16, cookie: u64, offset: u64, length: u32) -> Vec<u8> {
+    [
+        &REQUEST_MAGIC.to_be_bytes()[..],
+        &[0, 0],
+        &command.to_be_bytes(),
+        &cookie.to_be_bytes(),
+        &offset.to_be_bytes(),
+        &length.to_be_bytes(),
+    ]
+    .concat()
 }
 
 impl Connection<'_> {
@@ -195,7 +208,21 @@ impl Connection<'_> {
             self.changed
                 .wait_while(self.in_flight.lock().unwrap(), is_busy),
         );
-        let _ = self.stream.shutdown(Shutdown::Both);
+    }
+
+    /// A sharer says that it is leaving, so that its hang-up excuses no error.
+    fn leave(&self, await_end: impl FnOnce() -> io::ErrorKind) {
+        let Some(witness) = &self.witness else {
+            let _ = self.stream.shutdown(Shutdown::Both);
+            return;
+        };
+        // A gateway that had hung up already answers with a reset.
+        let has_left = (&self.stream).write_all(&header(CMD_DISC, 0, 0, 0)).is_ok()
+            && await_end() == io::ErrorKind::UnexpectedEof
+            && matches!(self.stream.take_error(), Ok(None));
+        if has_left && let Err(why) = witness.note_disconnect() {
+            self.fuzz.report(self.number, why);
+        }
     }
 
     fn tell_witness(&self, command: u16, cells: &Range<usize>) -> Option<(Request, u64)> {
@@ -246,15 +273,8 @@ impl Connection<'_> {
     fn encode(&self, cookie: u64, sent: &Sent) -> Vec<u8> {
         let cell_len = self.fuzz.arguments.cell_bytes;
         let offset = self.fuzz.arguments.offset + (sent.cells.start * cell_len) as u64;
-        let mut request = [
-            &REQUEST_MAGIC.to_be_bytes()[..],
-            &[0, 0],
-            &sent.command.to_be_bytes(),
-            &cookie.to_be_bytes(),
-            &offset.to_be_bytes(),
-            &((sent.cells.len() * cell_len) as u32).to_be_bytes(),
-        ]
-        .concat();
+        let length = (sent.cells.len() * cell_len) as u32;
+        let mut request = header(sent.command, cookie, offset, length);
         if let (CMD_WRITE, &Effect::Change(id)) = (sent.command, &sent.effect) {
             for index in sent.cells.clone() {
                 request.extend(word(id, index).repeat(cell_len / 8));
@@ -263,7 +283,8 @@ impl Connection<'_> {
         request
     }
 
-    fn receive(&self, unanswered: &mut Vec<ChangeId>) {
+    /// Returns what has ended the connection.
+    fn receive(&self, unanswered: &mut Vec<ChangeId>) -> io::ErrorKind {
         let mut stream = BufReader::with_capacity(1 << 18, &self.stream);
         let failure = loop {
             let (cookie, error, body) = match read_reply(&mut stream) {
@@ -295,6 +316,7 @@ impl Connection<'_> {
         }
         in_flight.has_hung_up = true;
         self.changed.notify_all();
+        failure.kind()
     }
 
     fn check(

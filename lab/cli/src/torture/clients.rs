@@ -61,8 +61,8 @@ pub(crate) struct Clients {
     /// The host and the volume of every client that has existed, by the client's number.
     pub locations: HashMap<u32, (String, String)>,
     sessions: Vec<Session>,
-    /// Those of each shared attachment, by its gateway and its volume.
-    second_copies: HashMap<[String; 2], SecondCopies>,
+    /// Those of [`SHARED`], by gateway. No gateway dies while [`CALM`] is in use, so that has no excuse.
+    second_copies: HashMap<String, SecondCopies>,
     private: Volume,
     owner: Node,
     sharers: [Node; 2],
@@ -152,9 +152,12 @@ impl Clients {
             .context("not a gateway")?
             .parse()
             .map_err(|error| anyhow!("{error}"))?;
-        let attachment = [gateway, volume].map(String::from);
-        let second_copies = matches!(volume, SHARED | CALM)
-            .then(|| self.second_copies.entry(attachment).or_default().clone());
+        let second_copies = (volume == SHARED).then(|| {
+            self.second_copies
+                .entry(gateway.into())
+                .or_default()
+                .clone()
+        });
         Ok(self.located(Session::over_nbd(
             &self.recorder,
             gateway,

@@ -54,7 +54,8 @@ pub struct Client<T> {
     linked_at: std::time::Instant,
     export: Export,
     in_flight: Slab<(Request, T)>,
-    has_abandoned_requests: bool,
+    /// Nothing more is to be sent, not even when it is dropped.
+    is_silent: bool,
     output: Buffer,
     input: Buffer,
 }
@@ -102,7 +103,7 @@ impl<T> Client<T> {
             linked_at,
             export,
             in_flight: Slab::new(),
-            has_abandoned_requests: false,
+            is_silent: false,
             output: Buffer::default(),
             input: Buffer::default(),
         })
@@ -210,11 +211,31 @@ impl<T> Client<T> {
         Ok(())
     }
 
-    /// Hangs up, and returns the requests whose outcome is unknown.
+    /// Hangs up without a word, and returns the requests whose outcome is unknown.
     pub fn abandon(mut self) -> impl Iterator<Item = (Request, T)> {
+        self.is_silent = true;
         let in_flight = std::mem::take(&mut self.in_flight);
-        self.has_abandoned_requests = !in_flight.is_empty();
         in_flight.into_iter().map(|(_, call)| call)
+    }
+
+    /// Says that this client, which must have all its replies, is leaving. Fails unless the server reads that
+    /// and hangs up within `timeout`.
+    pub fn disconnect(&mut self, timeout: std::time::Duration) -> io::Result<()> {
+        assert!(self.in_flight.is_empty());
+        self.socket.set_nonblocking(false)?;
+        self.socket.set_read_timeout(Some(timeout))?;
+        self.send_disconnect()?;
+        io::copy(&mut self.socket, &mut io::sink())?;
+        // A server that had hung up already answers with a reset.
+        self.socket.take_error()?.map_or(Ok(()), Err)
+    }
+
+    fn send_disconnect(&mut self) -> io::Result<()> {
+        self.is_silent = true;
+        let mut header = [0; REQUEST_BYTES];
+        header[..4].copy_from_slice(&REQUEST_MAGIC.to_be_bytes());
+        header[4..8].copy_from_slice(&DISCONNECT.to_be_bytes());
+        self.socket.write_all(&header)
     }
 }
 
@@ -222,11 +243,8 @@ impl<T> Client<T> {
 /// otherwise expect second copies of its last writes.
 impl<T> Drop for Client<T> {
     fn drop(&mut self) {
-        if self.in_flight.is_empty() && !self.has_abandoned_requests {
-            let mut header = [0; REQUEST_BYTES];
-            header[..4].copy_from_slice(&REQUEST_MAGIC.to_be_bytes());
-            header[4..8].copy_from_slice(&DISCONNECT.to_be_bytes());
-            let _ = self.socket.write(&header);
+        if self.in_flight.is_empty() && !self.is_silent {
+            let _ = self.send_disconnect();
         }
     }
 }

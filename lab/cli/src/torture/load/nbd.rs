@@ -18,6 +18,7 @@ use super::{Caller, IncidentKind, Plan, SessionState};
 use crate::second_copies::SecondCopies;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_WAIT: Duration = Duration::from_millis(50);
 const EIO: u32 = 5;
@@ -91,7 +92,12 @@ fn run_connection(
             caller.fill(call, client.queue(request, call));
         }
         if exhausted && client.in_flight() == 0 {
-            break;
+            // Without the wait, the next fault could kill a gateway that has yet to read this.
+            let has_left = client.disconnect(DISCONNECT_TIMEOUT).is_ok();
+            let failure = witness
+                .filter(|_| has_left)
+                .and_then(|it| it.note_disconnect().err());
+            return Ok(failure.map(IncidentKind::Failed));
         }
         let pause = if exhausted || client.in_flight() == schedule.depth() {
             MAX_WAIT
