@@ -270,6 +270,7 @@ mod tests {
         let attachment = SecondCopies::default();
         let (lost, new) = (attachment.connect(), attachment.connect());
         assert!((0..=REMEMBERED_WRITES as u64).all(|it| may_succeed(&lost, Write, it)));
+        assert!(may_succeed(&lost, Read, 0));
         drop(lost);
 
         assert!(!may_fail(&new, Write, 0) && !may_fail(&new, Trim, 1) && !may_fail(&new, Read, 1));
