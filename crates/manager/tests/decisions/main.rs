@@ -16,6 +16,7 @@ mod lying_hosts;
 mod lying_servers;
 mod membership;
 mod neighbours;
+mod new_volumes;
 mod pins_after_restores;
 mod pins_on_full_disks;
 mod racks;
