@@ -100,6 +100,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1965](1965-snapshots-keep-garbage.md) | Snapshots keep garbage |
 | [1970](1970-the-promises-on-four-builds.md) | The promises on four builds |
 | [1990](1990-the-open-bugs-at-the-swap.md) | The open bugs at the swap |
+| [1991](1991-the-independent-scripts-on-the-swapped-tree.md) | The independent scripts on the swapped tree |
 | [2000](2000-a-late-heartbeat-cost-every-log.md) | A late heartbeat cost every log of its server |
 | [2001](2001-a-disk-that-was-put-back-stayed-silent.md) | A disk that was put back never spoke for its logs again |
 | [2002](2002-rot-in-garbage-cost-every-log.md) | Rot in a journal's garbage cost every log of its server |
@@ -142,6 +143,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2063](2063-a-full-server-forgot-some-of-its-rot.md) | A full server forgot some of its rot |
 | [2064](2064-a-server-with-a-hung-disk-counted-as-up.md) | A server with a hung disk counted as up |
 | [2065](2065-unreadable-slots-passed-a-scrub.md) | Unreadable slots passed a scrub |
+| [2066](2066-a-restore-lost-a-volume-whose-group-no-server-knew.md) | A restore lost a volume whose group no server knew |
+| [2067](2067-a-leaver-that-was-only-switched-off-lost-its-copy.md) | A leaver that was only switched off lost its copy |
 | [2080](2080-a-new-server-and-the-machines-free-space.md) | A new server's share followed the machine's free space |
 | [2081](2081-an-old-copy-that-took-another-path.md) | The case of the old copy played another path than it said |
 | [2082](2082-a-command-aborted-after-it-had-succeeded.md) | A command aborted after it had succeeded |
@@ -156,6 +159,15 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2105](2105-a-detach-succeeded-without-its-fence.md) | A detach succeeded without its fence |
 | [2106](2106-a-failed-mkfs-spoiled-its-claim.md) | A failed mkfs spoiled its claim |
 | [2107](2107-a-bridge-misread-the-apis-refusals.md) | A bridge misread the API's refusals |
+| [2120](2120-a-copy-is-cut-anew.md) | A copy is cut anew |
+| [2121](2121-a-restart-forgets-a-failed-write.md) | A restart forgets a failed write |
+| [2122](2122-a-restart-gives-a-stopped-guest-eio.md) | A restart gives a stopped guest EIO |
+| [2123](2123-a-trim-gets-eio-after-enospc.md) | A trim gets EIO after ENOSPC |
+| [2124](2124-a-trim-frees-nothing-after-enospc.md) | A trim frees nothing after ENOSPC |
+| [2125](2125-a-program-gets-eio-each-time-after-enospc.md) | A program gets EIO each time after ENOSPC |
+| [2126](2126-a-long-write-is-repeated-from-its-start.md) | A long write is repeated from its start |
+| [2127](2127-a-look-at-a-uri-gives-its-guest-eio.md) | A look at a URI gives its guest EIO |
+| [2128](2128-a-reader-saw-half-of-a-write-of-zeros.md) | A reader saw half of a write of zeros |
 | [2200](2200-a-key-that-was-changed-still-writes.md) | A key that was changed still writes |
 | [2201](2201-a-close-that-no-commit-can-hold.md) | A close that no commit can hold |
 | [2202](2202-a-slow-read-finds-a-backdated-entry.md) | A slow read finds a backdated entry |
@@ -180,6 +192,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2221](2221-anybody-gets-a-volumes-record.md) | Anybody gets a volume's record |
 | [2230](2230-memory-that-nobody-is-charged-for.md) | Memory that nobody is charged for |
 | [2231](2231-no-new-volume-until-most-servers-report.md) | No new volume until most servers report |
+| [2232](2232-the-judges-excused-too-many-errors.md) | The judges excused too many of a sharer's errors |
 | [2300](2300-an-old-copy-of-the-manager-gives-a-groups-id-away.md) | A volume cannot be read again after the manager has briefly run on an old copy |
 | [2301](2301-a-restore-destroys-a-volume-whose-deletion-had-failed.md) | A restore destroys a volume whose `delete` had failed, even from a fresh back-up |
 | [2302](2302-a-dead-sharers-write-lands-on-a-later-acknowledged-one.md) | A dead sharer's write lands on a write that began after its death |
@@ -231,3 +244,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2348](2348-an-upgrade-under-nohup-fails-at-logout.md) | An upgrade under `nohup` fails at logout |
 | [2349](2349-dev-up-never-works-again-after-ctrl-c.md) | After Ctrl-C during `dev up --detach`, `dev down` misses a node and `dev up` always fails |
 | [2350](2350-a-moved-dev-cluster-does-not-start.md) | A dev cluster that was moved to another disk does not start, and its hint cannot be followed |
+| [2390](2390-leads-without-a-test.md) | Leads without a test |
+| [2391](2391-a-server-whose-disk-fails-reads-and-writes-is-never-replaced.md) | A server whose slots fail both reads and writes is never replaced |
+| [2392](2392-a-full-server-that-restarts-never-gets-back-what-rot-destroyed.md) | A full server that restarts cleanly never gets back what rot destroyed |

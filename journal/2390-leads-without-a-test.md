@@ -1,0 +1,25 @@
+# 2390: Leads without a test
+
+Those who fixed and tested the bugs of entries 2000 and later, all of them models, left these leads. Unless a row says otherwise it rests on reading, and none has a test yet. Those that could lose data come first.
+
+| lead | near |
+|---|---|
+| One `server remove --force` counts as consent for other members too, which only seem to have forgotten. With a liar, that could lose a write. | 2003 |
+| After 2011, the true disk may deny what its blank stand-in has acknowledged. | 2011 |
+| A salvage's verdict can go stale if servers fail right after the consent. | 2007 |
+| After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
+| Rot in a journal's record of a removal still costs the server its logs. | 2002 |
+| A sharer that is migrated while it is stopped at ENOSPC is not guarded. Nor is a copy that QEMU regroups after a lost connection with `werror=stop`, or perhaps one that LUKS or qcow2 cuts anew. | 2120 |
+| `volume create` and the library do not wait for the servers, so a restore can lose a volume that was never written. | 2066 |
+| A dead leaver's drain can end before a second joiner is whole. | 2067 |
+| `revoke` is confirmed before the records that void the node's grants. | 2200 |
+| `server remove` may ignore the groups of a clone's ancestors. A restore drops the groups that a growth had yet to add. | |
+| The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
+| A retry of the CSI driver's growth or clone succeeds without confirmation. A detach in doubt loses its key if the controller restarts. | 2029 |
+| Seen once: a repeated `DELETE` gave 204 while a newer volume had the name, and creating an empty volume gave 200 for a clone. | |
+| With 2f servers down, an export that is killed leaves a log that cannot be closed. | 2309 |
+| Seen: the manager's random histories stall with `HISTORY_SEEDS=25..26`, while they remove a server. They did so before 2062 too. | 2062 |
+| A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
+
+Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).
+Five bugs of the first engine have still not been tried on the second (entry 1685).
