@@ -97,3 +97,19 @@ fn a_changed_copy_is_refused_though_its_first_connection_has_only_been_cut_off()
     }
     assert!(new.has_output(), "the write is still waiting");
 }
+
+#[test]
+fn a_session_that_winds_down_does_not_block_a_client_that_sends_before_it_reads() {
+    let mut guest = with_answered_write(gateway(Path::Direct).connect());
+    guest.session.wind_down();
+
+    let request = encode(CMD_WRITE, 0, 8 << 20, &vec![8; 8 << 20]);
+    let mut unsent = &request[..];
+    while !unsent.is_empty() {
+        let sent_bytes = guest.client.write(unsent).expect("the client is blocked");
+        unsent = &unsent[sent_bytes..];
+        assert!(guest.turn().is_empty());
+    }
+    assert!(guest.session.is_connected() && guest.has_output());
+    guest.assert_hung_up_on();
+}
