@@ -136,6 +136,8 @@ impl From<map::Limits> for Limits {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Volume {
+    /// It stays the same when the volume is renamed.
+    pub id: String,
     pub name: String,
     pub size_bytes: u64,
     pub block_bytes: u32,
@@ -143,6 +145,8 @@ pub struct Volume {
     pub code: Code,
     pub limits: Limits,
     pub attachments: Vec<Attachment>,
+    /// False while a host that has been detached may still write.
+    pub fence_holds: bool,
     /// Set while the volume shares blocks with the snapshot that it was cloned from.
     pub parent: Option<Parent>,
     pub usage: Usage,
@@ -153,6 +157,8 @@ impl From<control::VolumeView> for Volume {
     fn from(view: control::VolumeView) -> Self {
         let io = view.io_per_second;
         Self {
+            id: view.id.0.to_string(),
+            fence_holds: view.fence_holds,
             name: view.name,
             size_bytes: view.size_bytes,
             block_bytes: view.block_bytes,

@@ -16,17 +16,17 @@ use fuser::{
     InitFlags, KernelConfig, LockOwner, MountOption, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
     ReplyOpen, ReplyWrite, Request, Session, WriteFlags,
 };
+use stonework_api::model::Volume;
 use tonic::Status;
 
 use crate::ApiOptions;
 use crate::api::Api;
-use crate::link::{Address, Link};
+use crate::link::{Address, Link, zeroing_requests};
 
 /// Each thread has one request in flight, on a connection of its own. A gateway never evicts an
 /// attachment's first 16 connections.
 const THREADS: usize = 16;
 const MAX_WRITE_BYTES: u32 = 1 << 20;
-const MAX_ZEROING_BYTES: u64 = 1 << 30;
 
 /// A bridge prints one line: this, or why it cannot start.
 const READY: &str = "ready";
@@ -101,9 +101,11 @@ fn mount(
 ) -> anyhow::Result<Session<Bridge>> {
     let api = Api::new(api)?;
     let link = Address::fetch(&api, &volume, &host).and_then(Link::open);
-    let link = Arc::new(link.map_err(|it| anyhow::anyhow!("{}", it.message()))?);
+    let explain = |status: Status| anyhow::anyhow!("{}", status.message());
+    let link = Arc::new(link.map_err(explain)?);
+    let Volume { id, .. } = api.get(&format!("/volumes/{volume}")).map_err(explain)?;
     let watched = link.clone();
-    thread::spawn(move || watched.watch(&api, &volume, &host));
+    thread::spawn(move || watched.watch(&api, &volume, &id, &host));
 
     let mut config = Config::default();
     config.mount_options = vec![MountOption::FSName("stonework".into())];
@@ -220,14 +222,8 @@ impl Filesystem for Bridge {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let end = offset.saturating_add(length_bytes).min(self.0.size_bytes());
-        let zero = |start: u64| {
-            self.0
-                .request(|it| it.write_zeroes(start, (end - start).min(MAX_ZEROING_BYTES) as u32))
-        };
-        match (offset..end)
-            .step_by(MAX_ZEROING_BYTES as usize)
-            .try_for_each(zero)
-        {
+        let zero = |(start, length)| self.0.request(|it| it.write_zeroes(start, length));
+        match zeroing_requests(offset..end).try_for_each(zero) {
             Ok(()) => reply.ok(),
             Err(error) => reply.error(error.into()),
         }

@@ -340,11 +340,16 @@ impl Controller {
         if let Some(name) = found(names::volume(&request.volume_id))? {
             let _lock = self.locks.take(name)?;
             let hosts: Vec<String> = match request.node_id.as_str() {
-                "" => found(self.volume(name))?
-                    .into_iter()
-                    .flat_map(|it| it.attachments)
-                    .map(|it| it.host)
-                    .collect(),
+                "" => match found(self.volume(name))? {
+                    // Otherwise each detach below waits for the fence.
+                    Some(it) if it.attachments.is_empty() && !it.fence_holds => {
+                        return Err(Status::unavailable(format!(
+                            "{name} is detached, but an earlier writer may still write; hint: see whether its servers are up"
+                        )));
+                    }
+                    Some(it) => it.attachments.into_iter().map(|it| it.host).collect(),
+                    None => Vec::new(),
+                },
                 id => Vec::from_iter(found(names::host(id))?.map(Into::into)),
             };
             for host in hosts {

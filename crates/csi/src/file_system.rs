@@ -4,10 +4,11 @@
 //! each step must leave a file system that the next staging can mount.
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
+use std::io::{Seek, SeekFrom, Write};
 use std::path::Path;
 use std::process::Command;
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use tonic::Status;
 
 use crate::Result;
@@ -17,6 +18,10 @@ use crate::programs::{run, run_allowing};
 /// Below half of this an ext4 gets no journal, and it gains none as it grows.
 pub(crate) const MIN_BYTES: u64 = 16 << 20;
 const MIN_XFS_BYTES: u64 = 300 << 20;
+
+/// Keeps `e2fsck` from making a missing `lost+found`, which is its problem 0x030004. It would do so
+/// without the journal, and leave a corrupt directory if the new block were refused.
+const E2FSCK_CONFIG: &str = "[problems]\n0x030004 = {\nforce_no = true\nno_ok = true\n}\n";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
@@ -68,12 +73,7 @@ impl Kind {
             Self::Xfs => &["-q", "-K", "-ssize=4096"],
         };
         let mut mkfs = Command::new(format!("mkfs.{}", self.name()));
-        let outcome = run(mkfs.args(options).arg(device));
-        if outcome.is_err() {
-            // Only an empty volume is formatted, so the next attempt must find nothing of this one.
-            run(Command::new("blkdiscard").arg("--force").arg(device))?;
-        }
-        outcome.map(drop)
+        run(mkfs.args(options).arg(device)).map(drop)
     }
 
     pub(crate) fn mount(
@@ -172,11 +172,28 @@ fn check_and_grow_ext4(device: &Path) -> Result<()> {
 
     let is_to_grow = ext4.has_room && ext4.has_meta_bg;
     let options = if is_to_grow { "-pf" } else { "-p" };
-    run_allowing(Command::new("e2fsck").arg(options).arg(device), &[0, 1, 2])?;
-    if is_to_grow {
-        run(Command::new("resize2fs").arg(device))?;
+    check_ext4(device, options)?;
+    if is_to_grow && let Err(status) = run(Command::new("resize2fs").arg(device)) {
+        // It is still of use at its old size, and the next staging tries again.
+        tracing::warn!("{}", status.message());
+        check_ext4(device, options)?;
     }
     Ok(())
+}
+
+fn check_ext4(device: &Path, options: &str) -> Result<()> {
+    let config = memfd_create("e2fsck.conf", MemfdFlags::CLOEXEC).map_err(std::io::Error::from)?;
+    let mut config = File::from(config);
+    config.write_all(E2FSCK_CONFIG.as_bytes())?;
+
+    let mut e2fsck = Command::new("e2fsck");
+    e2fsck.stdin(config).env("E2FSCK_CONFIG", "/proc/self/fd/0");
+    run_allowing(e2fsck.arg(options).arg(device), &[0, 1, 2]).map(drop)
+}
+
+/// Makes a device blank.
+pub(crate) fn erase(device: &Path) -> Result<()> {
+    run(Command::new("blkdiscard").arg("--force").arg(device)).map(drop)
 }
 
 fn mount_command(flags: &[String], is_read_only: bool) -> Command {

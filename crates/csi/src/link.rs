@@ -6,6 +6,7 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use stonework_api::model::Attachment;
+use stonework_api::model::{Attachment, Volume};
 use stonework_nbd::Probe;
 use tonic::{Code, Status};
 
@@ -24,6 +25,7 @@ use crate::api::Api;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ZEROING_BYTES: u64 = 1 << 30;
 
 type Connection = Probe<UnixStream>;
 
@@ -73,6 +75,15 @@ impl Address {
     pub(crate) fn is_blank(&self) -> Result<bool> {
         UnixStream::connect(&self.socket)
             .and_then(|it| Probe::is_blank(it, &self.secret))
+            .map_err(no_gateway)
+    }
+
+    /// Makes the volume blank, without its bridge. This fails once the attachment has ended, so it
+    /// cannot erase what another host has written since.
+    pub(crate) fn erase(&self) -> Result<()> {
+        let mut connection = self.connect().map_err(no_gateway)?;
+        zeroing_requests(0..connection.export().size_bytes)
+            .try_for_each(|(start, length)| connection.write_zeroes(start, length))
             .map_err(no_gateway)
     }
 }
@@ -165,26 +176,39 @@ impl Link {
 
     /// Returns once the attachment is known to have ended. A gateway that is away cannot say so, and
     /// the manager is therefore asked whenever requests wait.
-    pub(crate) fn watch(&self, api: &Api, volume: &str, host: &str) {
+    pub(crate) fn watch(&self, api: &Api, volume: &str, id: &str, host: &str) {
         while !self.has_ended.load(SeqCst) {
             sleep(WATCH_INTERVAL);
             if self.has_waited.swap(false, SeqCst) {
                 tracing::warn!("requests to {volume} have had to wait for the gateway");
                 let has_ended = match Address::fetch(api, volume, host) {
                     Ok(address) => address.secret != self.address.secret,
-                    // The volume may only have been renamed, or the token may have ended.
-                    Err(status) => {
-                        matches!(
-                            status.code(),
-                            Code::NotFound | Code::PermissionDenied | Code::Unauthenticated
-                        ) && self.address.is_removed()
-                    }
+                    Err(status) => match status.code() {
+                        // The volume may only have been renamed.
+                        Code::NotFound | Code::PermissionDenied => {
+                            self.address.is_removed() || is_detached(api, id)
+                        }
+                        Code::Unauthenticated => self.address.is_removed(),
+                        _ => false,
+                    },
                 };
                 self.has_ended.store(has_ended, SeqCst);
             }
         }
         tracing::error!("{volume} was detached while it was in use, so all its requests fail");
     }
+}
+
+/// A host's token sees just the volumes that are attached to the host.
+fn is_detached(api: &Api, volume_id: &str) -> bool {
+    (api.list::<Volume>("/volumes")).is_ok_and(|all| all.iter().all(|it| it.id != volume_id))
+}
+
+/// The offset and length of each request that it takes to zero these bytes.
+pub(crate) fn zeroing_requests(bytes: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
+    let end = bytes.end;
+    (bytes.step_by(MAX_ZEROING_BYTES as usize))
+        .map(move |start| (start, (end - start).min(MAX_ZEROING_BYTES) as u32))
 }
 
 fn is_hang_up(error: &io::Error) -> bool {

@@ -156,9 +156,8 @@ impl Node {
         if found != Some(kind) {
             // A missing signature proves nothing: a database's raw device has none, and neither has a
             // damaged file system. Only the gateway knows that no block holds data.
-            if capability.is_read_only
-                || !Address::fetch(&self.api, volume, &self.host)?.is_blank()?
-            {
+            let address = Address::fetch(&self.api, volume, &self.host)?;
+            if capability.is_read_only || !address.is_blank()? {
                 return Err(Status::failed_precondition(format!(
                     "{volume} has no {} file system, and only an empty, writable volume is formatted; \
                      hint: check the fsType, or look at it as a block volume",
@@ -171,7 +170,11 @@ impl Node {
                     file_system::MIN_BYTES >> 20
                 )));
             }
-            kind.make(device)?;
+            if let Err(status) = kind.make(device) {
+                // The next attempt must find nothing of this one, even if the bridge has died.
+                file_system::erase(device).or_else(|_| address.erase())?;
+                return Err(status);
+            }
             tracing::info!("formatted {volume} as {}", kind.name());
         }
 
