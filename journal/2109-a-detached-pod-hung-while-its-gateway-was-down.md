@@ -4,7 +4,8 @@
 
 **Cause.** The fix of 2107 believed only the gateway, since the API gave no way to tell a detached volume from a renamed one. It also weakened the manual's promise, which is now restored.
 
-**Fix.** The API shows a volume's `id`. When the name is refused, the bridge looks for that ID among its host's volumes. That costs one request at each staging, and one list a second while a renamed volume's requests wait.
+**Fix.** The API shows a volume's `serial`. When the name is refused, the bridge looks for that serial among its host's volumes. That costs one request at each staging, and one list a second while a renamed volume's requests wait.
+The field was first called `id`. Schemathesis then put it into paths, as a user might, but those take names.
 
 **What is left,** by the code: a bridge still waits for its gateway if its token has ended too, or if the volume is attached to that host again before the bridge asks.
 

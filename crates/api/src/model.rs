@@ -136,8 +136,8 @@ impl From<map::Limits> for Limits {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Volume {
-    /// It stays the same when the volume is renamed.
-    pub id: String,
+    /// It tells volumes apart, and stays the same when one is renamed.
+    pub serial: String,
     pub name: String,
     pub size_bytes: u64,
     pub block_bytes: u32,
@@ -157,7 +157,7 @@ impl From<control::VolumeView> for Volume {
     fn from(view: control::VolumeView) -> Self {
         let io = view.io_per_second;
         Self {
-            id: view.id.0.to_string(),
+            serial: view.id.0.to_string(),
             fence_holds: view.fence_holds,
             name: view.name,
             size_bytes: view.size_bytes,

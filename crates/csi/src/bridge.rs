@@ -103,9 +103,9 @@ fn mount(
     let link = Address::fetch(&api, &volume, &host).and_then(Link::open);
     let explain = |status: Status| anyhow::anyhow!("{}", status.message());
     let link = Arc::new(link.map_err(explain)?);
-    let Volume { id, .. } = api.get(&format!("/volumes/{volume}")).map_err(explain)?;
+    let Volume { serial, .. } = api.get(&format!("/volumes/{volume}")).map_err(explain)?;
     let watched = link.clone();
-    thread::spawn(move || watched.watch(&api, &volume, &id, &host));
+    thread::spawn(move || watched.watch(&api, &volume, &serial, &host));
 
     let mut config = Config::default();
     config.mount_options = vec![MountOption::FSName("stonework".into())];

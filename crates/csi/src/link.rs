@@ -176,7 +176,7 @@ impl Link {
 
     /// Returns once the attachment is known to have ended. A gateway that is away cannot say so, and
     /// the manager is therefore asked whenever requests wait.
-    pub(crate) fn watch(&self, api: &Api, volume: &str, id: &str, host: &str) {
+    pub(crate) fn watch(&self, api: &Api, volume: &str, serial: &str, host: &str) {
         while !self.has_ended.load(SeqCst) {
             sleep(WATCH_INTERVAL);
             if self.has_waited.swap(false, SeqCst) {
@@ -186,7 +186,7 @@ impl Link {
                     Err(status) => match status.code() {
                         // The volume may only have been renamed.
                         Code::NotFound | Code::PermissionDenied => {
-                            self.address.is_removed() || is_detached(api, id)
+                            self.address.is_removed() || is_detached(api, serial)
                         }
                         Code::Unauthenticated => self.address.is_removed(),
                         _ => false,
@@ -200,8 +200,8 @@ impl Link {
 }
 
 /// A host's token sees just the volumes that are attached to the host.
-fn is_detached(api: &Api, volume_id: &str) -> bool {
-    (api.list::<Volume>("/volumes")).is_ok_and(|all| all.iter().all(|it| it.id != volume_id))
+fn is_detached(api: &Api, serial: &str) -> bool {
+    (api.list::<Volume>("/volumes")).is_ok_and(|all| all.iter().all(|it| it.serial != serial))
 }
 
 /// The offset and length of each request that it takes to zero these bytes.
