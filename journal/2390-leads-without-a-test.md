@@ -18,6 +18,7 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A retry of the CSI driver's growth or clone succeeds without confirmation. A detach in doubt loses its key if the controller restarts. | 2029 |
 | Seen once: a repeated `DELETE` gave 204 while a newer volume had the name, and creating an empty volume gave 200 for a clone. | |
 | With 2f servers down, an export that is killed leaves a log that cannot be closed. | 2309 |
+| A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stall with `HISTORY_SEEDS=25..26`, while they remove a server. They did so before 2062 too. | 2062 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
 

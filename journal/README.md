@@ -159,6 +159,13 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2105](2105-a-detach-succeeded-without-its-fence.md) | A detach succeeded without its fence |
 | [2106](2106-a-failed-mkfs-spoiled-its-claim.md) | A failed mkfs spoiled its claim |
 | [2107](2107-a-bridge-misread-the-apis-refusals.md) | A bridge misread the API's refusals |
+| [2108](2108-a-resize-hung-a-sharer-that-was-sending.md) | A resize hung a sharer that was sending |
+| [2109](2109-a-detached-pod-hung-while-its-gateway-was-down.md) | A detached pod hung while its gateway was down |
+| [2110](2110-a-volumes-name-hid-an-old-database.md) | A volume's name hid an old database |
+| [2111](2111-e2fsck-made-a-corrupt-lost-and-found.md) | e2fsck made a corrupt lost+found |
+| [2112](2112-an-expanded-ext4-did-not-mount-on-full-disks.md) | An expanded ext4 did not mount on full disks |
+| [2113](2113-a-detach-from-all-nodes-had-no-fence.md) | A detach from all nodes had no fence |
+| [2114](2114-a-bridge-died-during-mkfs.md) | A bridge died during mkfs |
 | [2120](2120-a-copy-is-cut-anew.md) | A copy is cut anew |
 | [2121](2121-a-restart-forgets-a-failed-write.md) | A restart forgets a failed write |
 | [2122](2122-a-restart-gives-a-stopped-guest-eio.md) | A restart gives a stopped guest EIO |
