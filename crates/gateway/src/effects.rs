@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use stonework_client::{Effect, Progress, Request};
 
@@ -110,6 +110,23 @@ impl Unflushed {
     }
 }
 
+/// The effects that one connection has read. They end once it proves to be a writer's.
+#[derive(Default)]
+pub(crate) struct Seen(Vec<Weak<Effect>>);
+
+impl Seen {
+    fn add(&mut self, effect: Weak<Effect>) {
+        (self.0).retain(|it| it.strong_count() > 0 && !it.ptr_eq(&effect));
+        self.0.push(effect);
+    }
+
+    pub fn void(&mut self) {
+        for effect in self.0.drain(..).filter_map(|it| it.upgrade()) {
+            effect.void();
+        }
+    }
+}
+
 struct Standing {
     effect: Arc<Effect>,
     /// Those of its bytes that no change has covered since.
@@ -181,11 +198,11 @@ impl Effects {
         }
     }
 
-    /// The writer has read these bytes, which no guest does while it awaits a write to them.
-    pub fn handle_read(&self, bytes: &Range<u64>) {
+    /// A client has read these bytes, which no guest does while it awaits a write to them.
+    pub fn handle_read(&self, bytes: &Range<u64>, seen: &mut Seen) {
         for it in &self.0 {
             if it.awaited.iter().any(|run| common(run, bytes).is_some()) {
-                it.effect.void();
+                seen.add(Arc::downgrade(&it.effect));
             }
         }
     }

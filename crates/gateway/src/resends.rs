@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 use stonework_client::{Progress, Request};
 
 use crate::disconnects::Path;
-use crate::effects::{Trail, Unflushed};
+use crate::effects::{Seen, Trail, Unflushed};
 use crate::ledger::{Fingerprint, Ledger, Receipt};
 use crate::socket::{Delivery, Socket};
 
@@ -111,6 +111,7 @@ pub(crate) struct ResendGuard {
     answered: VecDeque<UnconfirmedWrite>,
     refusals: Vec<Refusal>,
     unflushed: Unflushed,
+    seen: Seen,
     /// How many writes have been answered, and up to which of those the replies have been taken.
     answers: u64,
     taken_answers: u64,
@@ -131,6 +132,7 @@ impl ResendGuard {
             answered: VecDeque::new(),
             refusals: Vec::new(),
             unflushed: Unflushed::default(),
+            seen: Seen::default(),
             answers: 0,
             taken_answers: 0,
             delay: None,
@@ -149,6 +151,7 @@ impl ResendGuard {
         request: &Request,
         last_awaited: &mut Option<u64>,
     ) -> Poll<Result<(), Doubt>> {
+        self.seen.void();
         let fingerprint = Fingerprint::of(bytes, request);
         let mut ledger = self.ledger.lock();
         if ledger.has_lost_entries() && self.may_outlive_host {
@@ -231,10 +234,13 @@ impl ResendGuard {
     pub fn handle_read(&mut self, bytes: &Range<u64>) {
         self.end_refusals(|it| overlap(&it.bytes, bytes));
         self.unflushed.handle_use(bytes);
-        // A tool that only looks at the volume says nothing of its guest.
-        if self.answers > 0 {
-            self.ledger.lock().with_effects(|it| it.handle_read(bytes));
-        }
+        self.ledger.lock().with_effects(|it| {
+            it.handle_read(bytes, &mut self.seen);
+            // A tool that only looks at the volume says nothing of its guest.
+            if self.answers > 0 {
+                self.seen.void();
+            }
+        });
     }
 
     fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
