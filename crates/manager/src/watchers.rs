@@ -189,6 +189,11 @@ impl Watchers {
             .is_some_and(|watcher| watcher.links.values().any(|&due| now < due))
     }
 
+    /// Whether the node is up, or has yet to call this process and is not very late in that.
+    pub(crate) fn may_be_up(&self, node: &str, now: Instant) -> bool {
+        self.is_up(node, now) || !self.has_watched(node) && self.silence(node, now).is_none()
+    }
+
     /// The links on which the node may have a watch.
     pub(crate) fn links(&self, node: &str) -> impl Iterator<Item = Link> {
         self.by_node

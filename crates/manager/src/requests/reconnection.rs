@@ -24,7 +24,7 @@ pub(crate) fn ask(registry: &mut Registry, name: &str) -> Result<VolumeId, Refus
     Ok(id)
 }
 
-/// Refuses until no gateway that is up tells a new client an older size, and `with_reconnection` until no
+/// Refuses until no gateway that may be up tells a new client an older size, and `with_reconnection` until no
 /// gateway at all takes another request of a client that has one.
 pub(crate) fn check(
     registry: &Registry,
@@ -35,7 +35,7 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let entry = &registry.volumes[&id];
     let is_late = |node: &str, attachment| {
-        watchers.is_up(node, now) && !watchers.serves_size(node, attachment, entry.size_bytes)
+        watchers.may_be_up(node, now) && !watchers.serves_size(node, attachment, entry.size_bytes)
             || with_reconnection
                 && !watchers.reconnects_below(node, attachment, entry.reconnect_below_bytes)
     };
