@@ -8,7 +8,7 @@ use super::Manager;
 use crate::audit::{act_as, audit};
 use crate::confirmation::{self};
 use crate::recovery::{self};
-use crate::registry::Event;
+use crate::registry::{Event, Target};
 use crate::requests::idempotency::{self, Subject};
 use crate::requests::{
     attachments, clones, keys, maintenance, nodes, reconnection, repeats, salvage, servers,
@@ -42,6 +42,7 @@ impl Manager {
     ) -> Response {
         let has_applied = self.registry.has_applied(stamp.key);
         if has_applied && let Some(subject) = idempotency::subject(&request) {
+            idempotency::check_same_volume(&self.registry, stamp, &request)?;
             return match subject {
                 Subject::Volume(name) => self.show_volume(&name),
                 // A recovery may have given the deletion up, and an older volume may have had the name.
@@ -57,7 +58,7 @@ impl Manager {
             };
         }
 
-        let targets = idempotency::targets(&self.registry, &request);
+        let mut targets = idempotency::targets(&self.registry, &request);
         idempotency::check_not_overtaken(&self.registry, stamp, &targets)?;
         if let AdminRequest::Resume { .. } = request {
             idempotency::check_may_resume(&self.registry, stamp)?;
@@ -66,6 +67,8 @@ impl Manager {
         if has_applied && let AdminRequest::Invite(it) = &request {
             return tokens::invited_kind(&self.registry, &it.name, &it.purpose).map(Reply::Invited);
         }
+        let attached = idempotency::volume_to_attach(&self.registry, &request);
+        targets.extend(attached.map(Target::Attached));
         let number = self.registry.count_applied();
         let reply = self.apply(admin, request)?;
         if !has_applied && !targets.is_empty() {

@@ -1,5 +1,7 @@
 //! The log of the admins' latest changes, by which a request that is sent again acts only once.
 
+use stonework_map::VolumeId;
+
 use super::state::IdempotencyKey;
 use super::{Registry, Target};
 use crate::names;
@@ -10,6 +12,15 @@ const MAX_IDEMPOTENCY_KEYS: u64 = 32_768;
 impl Registry {
     pub(crate) fn has_applied(&self, request: u128) -> bool {
         self.applied_requests.contains(&request)
+    }
+
+    /// The volume that this request has attached, if any.
+    pub(crate) fn attached_by(&self, request: u128) -> Option<VolumeId> {
+        let mut applied = self.state.idempotency_keys.values();
+        match applied.rfind(|it| it.request == request)?.targets.last()? {
+            Target::Attached(id) => Some(*id),
+            _ => None,
+        }
     }
 
     /// How many of the admins' changes have ever been applied, which is the number of the next. Each

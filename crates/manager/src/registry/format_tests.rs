@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "ff84511672927b53");
+    assert_eq!(&hash.to_hex()[..16], "f37e8c85d388b16c");
 }
 
 /// A row in each table.
@@ -299,6 +299,7 @@ fn idempotency_key() -> IdempotencyKey {
             Target::RebuildRate,
             Target::Everything,
             Target::Tenancy("e".into()),
+            Target::Attached(VolumeId(2)),
         ],
     }
 }

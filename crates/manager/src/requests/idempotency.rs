@@ -11,6 +11,7 @@
 
 use stonework_control::message::{AdminRequest, Stamp};
 use stonework_control::{Refusal, RefusalKind};
+use stonework_map::VolumeId;
 
 use crate::names;
 use crate::registry::{Registry, Target};
@@ -195,6 +196,32 @@ pub(crate) fn check_not_overtaken(
     };
     Err(Refusal::new(RefusalKind::Overtaken, message)
         .hint("look at how things are now, and run it again if you still mean it"))
+}
+
+/// The volume that the request would attach now, if any.
+pub(crate) fn volume_to_attach(registry: &Registry, request: &AdminRequest) -> Option<VolumeId> {
+    match request {
+        AdminRequest::Attach { volume, .. } | AdminRequest::AttachStandby { volume, .. } => {
+            registry.find_subject(volume).ok().map(|(id, _)| id)
+        }
+        _ => None,
+    }
+}
+
+/// Refuses the repeat of an attach whose response would have the address of another volume.
+pub(crate) fn check_same_volume(
+    registry: &Registry,
+    stamp: Stamp,
+    request: &AdminRequest,
+) -> Result<(), Refusal> {
+    if let Some(named) = volume_to_attach(registry, request)
+        && (registry.attached_by(stamp.key)).is_some_and(|id| id != named)
+    {
+        let message = "this command took effect once, but another volume has that name by now";
+        return Err(Refusal::new(RefusalKind::Overtaken, message)
+            .hint("see `stonework volume list`; a volume that was renamed is still attached"));
+    }
+    Ok(())
 }
 
 /// Refuses a `resume` that would end a later recovery than its sender saw.
