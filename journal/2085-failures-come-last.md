@@ -8,9 +8,8 @@ A stage's output passes through a file, since a pipe would stay open while any p
 The reproducers start longest first. `power/setup.py --only restore` takes about 360 s, and used to start late and end last. It cuts the power at every change that a restore makes, and each
 restored manager then waits 4 s for servers before it resumes. That wait is the product's, so it stays.
 
-Three more sources of chance were found by reading, and were not seen to fail here.
+Two more sources of chance were found by reading, and were not seen to fail here.
 
 - **A pause that had not begun.** SIGSTOP takes effect only when a thread has taken it. The Rust harness and `control_plane.py` now wait for that, as `rig.py` did.
-- **A cached page.** The test of the metrics waited until the gateway showed a stall of half a second, and then asserted that the manager showed it. The manager keeps its page for at least that long, so the test now waits for the manager too.
 - **`qemu-img create -f luks`** is known to fail with "Unable to get accurate CPU usage". The likely cause is that its first timing of SHA-256 ends within one tick of the kernel, which is 4 ms here.
   The tests now use RIPEMD-160, which measured seven times as slow. On a busy machine neither hash failed in 175 tries, so this cure is unproven.

@@ -102,10 +102,13 @@ fn every_nodes_metrics_are_true_pass_promtool_and_are_in_the_guide() {
     eventually("a stall shows", || {
         sum(&scrape(gateway), "gateway_oldest_request_seconds") > 0.5
     });
-    eventually("the manager shows it too", || {
-        let metrics = scrape(&cluster.manager());
-        sum(&metrics, r#"cluster_volumes{health="unavailable"}"#) == 1.0
-    });
+    assert_eq!(
+        sum(
+            &scrape(&cluster.manager()),
+            r#"cluster_volumes{health="unavailable"}"#
+        ),
+        1.0
+    );
     cluster.start(&["server-1"]).unwrap();
     stalled.join().unwrap();
     fs::remove_dir_all(cluster.data_dir(&server.name)).unwrap();
