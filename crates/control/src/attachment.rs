@@ -39,6 +39,17 @@ pub struct Attachment {
     pub proof: Proof,
 }
 
+impl Attachment {
+    /// A restored manager makes its first proofs from the back-up's records, and would later refuse them as
+    /// too old. So such a proof must not replace a newer one of the same facts.
+    pub(crate) fn keep_newer_proof(&mut self, earlier: &Self) {
+        let facts = |it: &Self| (it.id, it.volume, it.snapshot, it.access, it.is_standby);
+        if facts(self) == facts(earlier) && self.proof.revision < earlier.proof.revision {
+            self.proof = earlier.proof.clone();
+        }
+    }
+}
+
 /// The manager's note to itself that it has made an attachment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proof {

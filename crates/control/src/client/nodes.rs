@@ -67,6 +67,13 @@ impl ManagerClient {
         }
         let mut listed = reply!(reply, Attachments)?;
 
+        let known: HashMap<_, _> = self.watched.0.list.iter().map(|it| (it.id, it)).collect();
+        for attachment in &mut listed.list {
+            if let Some(earlier) = known.get(&attachment.id) {
+                attachment.keep_newer_proof(earlier);
+            }
+        }
+
         let is_standby: HashMap<_, _> = listed
             .list
             .iter()

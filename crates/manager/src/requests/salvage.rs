@@ -5,12 +5,12 @@
 //! for this volume. The consent covers one log, and the members that do not speak for it at that moment.
 
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::{LostMembers, VolumeId};
+use stonework_map::{Group, LostMembers, ServerId, VolumeId};
 
 use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::names;
-use crate::registry::{Registry, log_members};
+use crate::registry::{Registry, log_members, members};
 
 pub(crate) fn salvage(
     registry: &mut Registry,
@@ -47,12 +47,17 @@ pub(crate) fn salvage(
     // A volume that has yet to be relearned may have left the groups that the manager knows.
     let needs_relearning = registry.volumes[&id].needs_relearning;
     let mut groups = volume.shares.iter().map(|it| registry.group(it.group));
-    if !volume.is_idle() && !needs_relearning && !groups.all(|it| liveness.can_write(it)) {
+    let stores = |&server: &ServerId| {
+        liveness[server].is_admitted()
+            || liveness[server].is_up() && !liveness.awaits_former_disk(registry, server)
+    };
+    let can_store = |group: &Group| members(group).filter(stores).count() >= group.code.quorum();
+    if !volume.is_idle() && !needs_relearning && !groups.all(can_store) {
         let message = format!(
             "the log of {name} is missing {servers}, but too few servers are up to store what a salvage finds"
         );
         return Err(Refusal::new(RefusalKind::InUse, message).hint(
-            "first start the servers that are down, with empty disks if need be, or replace them",
+            "first start the servers that are down, or replace them; empty disks count once they are admitted, which can take ten minutes",
         ));
     }
     if !force {
