@@ -7,6 +7,9 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | One `server remove --force` counts as consent for other members too, which only seem to have forgotten. With a liar, that could lose a write. | 2003 |
 | After 2011, the true disk may deny what its blank stand-in has acknowledged. | 2011 |
 | A salvage's verdict can go stale if servers fail right after the consent. | 2007 |
+| A salvage presumes that a server which is down, and not in the log, has every segment. | 2141 |
+| Seen: a gateway that restarts while the manager is being restored loses its attachments, if the epoch of grants has turned since the back-up. | 2142 |
+| The repeats of API requests other than an attach are answered by name. | 2135 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | Rot in a journal's record of a removal still costs the server its logs. | 2002 |
 | A sharer that is migrated while it is stopped at ENOSPC is not guarded. Nor is a copy that QEMU regroups after a lost connection with `werror=stop`, or perhaps one that LUKS or qcow2 cuts anew. | 2120 |

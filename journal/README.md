@@ -151,6 +151,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2083](2083-copies-of-a-pods-mount.md) | Other programs kept copies of a pod's mount |
 | [2084](2084-room-that-came-after-the-refusal.md) | `df` showed room that came after the refusal |
 | [2085](2085-failures-come-last.md) | Failures come last |
+| [2086](2086-a-dead-joiner-on-nearly-full-disks.md) | A dead joiner kept its seat on nearly full disks |
 | [2100](2100-e2fsck-lost-a-journal-on-full-disks.md) | e2fsck lost a journal on full disks |
 | [2101](2101-a-read-only-pod-read-old-blocks.md) | A read-only pod read old blocks |
 | [2102](2102-a-reader-on-another-node-read-another-file.md) | A reader on another node read another file |
@@ -175,6 +176,15 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2126](2126-a-long-write-is-repeated-from-its-start.md) | A long write is repeated from its start |
 | [2127](2127-a-look-at-a-uri-gives-its-guest-eio.md) | A look at a URI gives its guest EIO |
 | [2128](2128-a-reader-saw-half-of-a-write-of-zeros.md) | A reader saw half of a write of zeros |
+| [2130](2130-a-new-client-gets-eio-where-it-has-read.md) | A new client gets EIO where it has read |
+| [2131](2131-a-restart-before-a-guest-stops.md) | A restart before a guest stops |
+| [2132](2132-an-encrypted-guest-repeats-its-pieces.md) | An encrypted guest repeats its pieces |
+| [2133](2133-a-backup-of-a-stopped-guest.md) | A back-up of a stopped guest |
+| [2134](2134-an-old-size-after-a-managers-restart.md) | An old size after a manager's restart |
+| [2135](2135-an-attach-gives-another-volumes-uri.md) | An attach gives another volume's URI |
+| [2140](2140-a-salvage-beside-blank-disks-dropped-a-write.md) | A salvage beside blank disks dropped a write |
+| [2141](2141-a-salvage-on-seven-servers-hid-committed-data.md) | A salvage on seven servers hid committed data |
+| [2142](2142-a-restore-after-anothers-change-of-key.md) | A restore took a sharer's disk after another gateway's change of key |
 | [2200](2200-a-key-that-was-changed-still-writes.md) | A key that was changed still writes |
 | [2201](2201-a-close-that-no-commit-can-hold.md) | A close that no commit can hold |
 | [2202](2202-a-slow-read-finds-a-backdated-entry.md) | A slow read finds a backdated entry |
@@ -254,3 +264,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2390](2390-leads-without-a-test.md) | Leads without a test |
 | [2391](2391-a-server-whose-disk-fails-reads-and-writes-is-never-replaced.md) | A server whose slots fail both reads and writes is never replaced |
 | [2392](2392-a-full-server-that-restarts-never-gets-back-what-rot-destroyed.md) | A full server that restarts cleanly never gets back what rot destroyed |
+| [2393](2393-writes-hang-beside-spares-while-a-leaver-is-in-maintenance.md) | Writes hang beside two spares while a leaver is in maintenance |
+| [2394](2394-a-snapshots-reader-hangs-without-the-manager-after-a-change-of-key.md) | A snapshot's reader hangs without the manager after another gateway's change of key |
+| [2395](2395-a-claim-never-mounts-after-a-plugins-restart-on-full-disks.md) | A claim never mounts after a plugin's restart on full disks |
+| [2396](2396-a-claim-whose-gateway-dies-in-mkfs-never-mounts-elsewhere.md) | A claim whose gateway dies in mkfs never mounts elsewhere |
+| [2397](2397-a-detached-pod-hangs-while-its-gateway-is-paused.md) | A detached pod hangs while its gateway is paused |

@@ -1,0 +1,48 @@
+"""A node's gateway dies during a new claim's `mkfs`, and the claim moves to another node. A pod must start there.
+
+The host, the node plugin and the bridge live on. A rate limit only makes the moment easy to hit.
+In the control the gateway dies after the staging.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from api_kit import CONTROL, SMALL_DISKS, ApiCluster, CsiError, Use
+from outcome import playing
+from rig import M, say, verdict
+
+
+def writes_done(cluster: ApiCluster) -> int | None:
+    """How many writes the volume's loop device has completed in all its uses."""
+    for path in Path("/sys/block").glob("loop*"):
+        with suppress(OSError):
+            if (path / "loop/backing_file").read_text().startswith(f"{cluster.d}/"):
+                return int((path / "stat").read_text().split()[4])
+    return None
+
+
+with playing(), ThreadPoolExecutor() as pool, ApiCluster(gateways=2, **SMALL_DISKS) as c:
+    use = Use(c, c.claim("data", 1024 * M, ""), "")
+    c.sh("volume", "limit", use.volume, "--iops", 10)
+    use.attach()
+
+    staging, first = pool.submit(use.stage), None
+    while not staging.done():
+        done = writes_done(c)
+        first = done if first is None else first
+        if not CONTROL and done is not None and done >= first + 4:
+            break
+        time.sleep(0.005)
+    c.kill("g0")
+    use.detach()
+    say("the staging:", staging.exception())
+    assert CONTROL or staging.exception()
+    c.sh("volume", "limit", use.volume, "--iops", 100000)
+
+    try:
+        Use(c, use.volume, "", "g1").keep_starting_pod()
+    except CsiError as error:
+        verdict(True, f"the claim never mounts: {error}")
+    verdict(False, "a claim that never mounts")
