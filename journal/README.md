@@ -152,6 +152,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2084](2084-room-that-came-after-the-refusal.md) | `df` showed room that came after the refusal |
 | [2085](2085-failures-come-last.md) | Failures come last |
 | [2086](2086-a-dead-joiner-on-nearly-full-disks.md) | A dead joiner kept its seat on nearly full disks |
+| [2087](2087-a-pause-before-the-opening.md) | A pause that came before the opening |
 | [2100](2100-e2fsck-lost-a-journal-on-full-disks.md) | e2fsck lost a journal on full disks |
 | [2101](2101-a-read-only-pod-read-old-blocks.md) | A read-only pod read old blocks |
 | [2102](2102-a-reader-on-another-node-read-another-file.md) | A reader on another node read another file |

@@ -13,6 +13,7 @@ NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
 # Whether the last TLS record is as long as a claim, and as the request to open which follows that.
 is_petition = lambda data: data[-70:-65] == b"\x17\x03\x03\x00\x41"
 spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
+petitions = []
 armed, caught, release, down = threading.Event(), threading.Event(), threading.Event(), threading.Event()
 
 
@@ -46,6 +47,8 @@ def relay(gateway, port):
                     muted.set()
                     down.set()
             manager.sendall(data)
+            if is_petition(data):
+                petitions.append(data)
     except OSError:
         pass
     time.sleep(1)
@@ -84,7 +87,10 @@ with Cluster(gateways=2) as c:
         release.set()
         say("the first request arrives")
     else:
+        petitions.clear()
         servers = c.restart_without_quorum("g0")
+        # A gateway that is paused between its claim and its request to open wakes up as a sharer, and opens nothing.
+        c.wait(lambda: len(petitions) >= 2)
         c.pause("g0")
         c.resume(*servers)
         c.attach(NAME, 1, "--mode", "read-only", "--wait", 90)
