@@ -260,12 +260,10 @@ impl State {
         self.host.throttle.set(orders.rebuild_bytes_per_second);
     }
 
-    fn serve(self: &Rc<Self>, caller: PublicKey, request: Request) -> Result<Answer, Refusal> {
-        let (host, id, has_shown) = (&*self.host, request.volume, request.shown.is_some());
-        let grant = request.shown.as_ref().and_then(|it| it.grant.as_ref());
-        let attachment = grant.map(|grant| grant.claim().attachment);
-        if let Some(shown) = request.shown {
-            self.take_shown(caller, id, *shown)?;
+    fn serve(self: &Rc<Self>, caller: PublicKey, mut request: Request) -> Result<Answer, Refusal> {
+        let (host, id, shown) = (&*self.host, request.volume, request.shown.take());
+        if let Some(shown) = &shown {
+            self.take_shown(caller, id, shown)?;
         }
         let record = host.records.volume(id);
         let call = Call {
@@ -276,6 +274,41 @@ impl State {
             revision: request.revision,
         };
 
+        let outcome = self.dispatch(call, request, shown.as_deref());
+        if let Err(Refusal::Superseded(record)) = &outcome {
+            self.require_insider(caller, record.claim(), shown)?;
+        }
+        outcome
+    }
+
+    /// A record tells the volume's name, size and use, and anybody can claim to have an older one. But a deposed
+    /// host needs it to learn of its fence. So a caller whose right is not known must show a genuine record.
+    fn require_insider(
+        &self,
+        caller: PublicKey,
+        record: &Volume,
+        shown: Option<Box<Shown>>,
+    ) -> Result<(), Refusal> {
+        let manager = self.host.context.manager_key();
+        if caller != manager
+            && !record.is_used_by(&caller)
+            && !self.host.grants.cover(caller, record, Mark::default())
+        {
+            let verdict = shown.ok_or(Refusal::Behind)?.volume.verify(&manager);
+            verdict.map_err(|_| convict(&self.host.context, caller, Misbehaviour::Forgery))?;
+        }
+        Ok(())
+    }
+
+    fn dispatch(
+        self: &Rc<Self>,
+        call: Call,
+        request: Request,
+        shown: Option<&Shown>,
+    ) -> Result<Answer, Refusal> {
+        let (host, id, caller) = (&*self.host, request.volume, call.caller);
+        let has_shown = shown.is_some();
+        let attachment = shown.and_then(|it| Some(it.grant.as_ref()?.claim().attachment));
         match request.body {
             Body::Show => Ok(Answer::OnceDurable(Reply::Done)),
             Body::Append {
@@ -539,7 +572,7 @@ impl State {
         self: &Rc<Self>,
         caller: PublicKey,
         id: VolumeId,
-        shown: Shown,
+        shown: &Shown,
     ) -> Result<(), Refusal> {
         let (host, manager) = (&self.host, self.host.context.manager_key());
         let forgery = |_| convict(&host.context, caller, Misbehaviour::Forgery);
@@ -547,19 +580,19 @@ impl State {
             return Err(convict(&host.context, caller, Misbehaviour::Malformed));
         }
 
-        for group in shown.groups {
+        for group in &shown.groups {
             let (claim, known) = (group.claim(), host.records.group_revision(group.claim().id));
             let is_named = || claim.sources().any(|(_, seat)| host.is_own(&seat.endpoint));
             if claim.revision > known && (known > 0 || claim.is_well_formed() && is_named()) {
-                self.take_groups([group.verify(&manager).map_err(forgery)?]);
+                self.take_groups([group.clone().verify(&manager).map_err(forgery)?]);
             }
         }
         if shown.volume.claim().revision > host.records.revision(id) {
-            self.take_volume(shown.volume.verify(&manager).map_err(forgery)?);
+            self.take_volume(shown.volume.clone().verify(&manager).map_err(forgery)?);
         }
-        if let Some((grant, record)) = shown.grant.zip(host.records.volume(id)) {
+        if let Some((grant, record)) = shown.grant.as_ref().zip(host.records.volume(id)) {
             host.grants
-                .take(&record, &grant, &manager)
+                .take(&record, grant, &manager)
                 .map_err(forgery)?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_map::{Epoch, LogId, Proposal, Rows, Term};
+use stonework_map::{AttachmentId, Epoch, Grant, LogId, Proposal, Rows, Signed, Term};
 use stonework_wire::{Body, EntryKind, Refusal, Request};
 
 use crate::rig::*;
@@ -93,9 +93,8 @@ fn a_flood_of_lists_is_answered_one_at_a_time() {
     assert_eq!(refusals, [None, Some(Refusal::Busy), Some(Refusal::Busy)]);
 }
 
-/// An open bug. The record has the volume's name, its size and how much it stores.
+/// The record has the volume's name, its size and how much it stores.
 #[test]
-#[should_panic(expected = "a stranger has got the record")]
 fn a_stranger_is_not_shown_a_volumes_record() {
     let mut rig = Rig::new();
     let request = Request {
@@ -107,4 +106,46 @@ fn a_stranger_is_not_shown_a_volumes_record() {
         !is_superseded(&response.result),
         "a stranger has got the record"
     );
+}
+
+#[test]
+fn only_a_genuine_record_gets_a_caller_a_newer_one() {
+    let mut rig = Rig::new();
+    let genuine = rig.shown();
+    let mut forged = genuine.clone().unwrap();
+    forged.volume = Signed::new(rig.volume.clone(), &key(OTHER));
+    for (shown, is_genuine) in [(genuine, true), (Some(forged), false)] {
+        let request = Request {
+            revision: 0,
+            shown,
+            ..rig.request((Body::Confirm { log: LogId(0) }, Bytes::new()))
+        };
+        let response = rig.exchange(0, OTHER, request);
+        assert_eq!(is_superseded(&response.result), is_genuine);
+    }
+}
+
+#[test]
+fn no_grant_lets_a_host_store_a_segment() {
+    for (may_write, has_user) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        rig.publish(|volume| volume.user = volume.user.filter(|_| has_user));
+        let grant = sign(Grant {
+            volume: VOLUME,
+            epoch: rig.volume.grants.epoch,
+            attachment: AttachmentId(1),
+            key: key(OTHER).public(),
+            may_write,
+            pin: None,
+        });
+        let mut shown = rig.shown();
+        shown.as_mut().unwrap().grant = Some(grant.signed().clone());
+        let put = rig.seal(1, 1, 7).put(0, rig.group.epoch);
+        let request = Request {
+            shown,
+            ..rig.request(put)
+        };
+        let response = rig.exchange(0, OTHER, request);
+        assert_eq!(response.result, Err(Refusal::Unauthorized));
+    }
 }
