@@ -4,6 +4,7 @@
 //! A back-up is [`HEADING`], then the key's secret and the rows in Borsh, then the BLAKE3 hash of
 //! all that.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -14,6 +15,7 @@ use stonework_map::NodeKey;
 
 use crate::config::Config;
 use crate::database::{self, Change, Database, DatabaseError, Embedded, Etcd, Row};
+use crate::origin::Origin;
 use crate::registry::State;
 
 const HEADING: &[u8] = b"stonework backup 1\n";
@@ -137,11 +139,7 @@ pub fn restore(config: &Config, file: &Path) -> Result<Contents, BackupError> {
         replace_key(&config.key_file, &key)?;
     }
     state.begin_recovery();
-    let changes: std::collections::BTreeMap<_, _> = as_changes(rows)
-        .into_iter()
-        .chain(state.take_changes())
-        .collect();
-    database.commit(&Vec::from_iter(changes))?;
+    database.commit(&as_changes(updated(rows, &mut state)))?;
     database.resign();
     Ok(Contents::of(&state))
 }
@@ -156,7 +154,10 @@ pub fn migrate(config: &Config) -> Result<Contents, BackupError> {
     }
     let mut embedded = Embedded::open(&config.data_dir)?;
     let rows = embedded.load()?;
-    let contents = Contents::of(&State::load(&rows, load_key(&config.key_file)?.public())?);
+    let mut state = State::load(&rows, load_key(&config.key_file)?.public())?;
+    // No start on etcd could tell that the directory was a copy.
+    Origin(config.data_dir.clone()).check(&mut state, &config.admins);
+    let (rows, contents) = (updated(rows, &mut state), Contents::of(&state));
     lead(&mut etcd, config)?;
     let present = etcd.load()?;
     if present.is_empty() {
@@ -188,6 +189,14 @@ fn lead(database: &mut dyn Database, config: &Config) -> Result<(), BackupError>
             _ => std::thread::sleep(LEAD_POLL),
         }
     }
+}
+
+/// The rows from which the state was loaded, with its changes since.
+fn updated(rows: Vec<Row>, state: &mut State) -> Vec<Row> {
+    let all = BTreeMap::from_iter(as_changes(rows).into_iter().chain(state.take_changes()));
+    (all.into_iter())
+        .filter_map(|(key, value)| Some((key, value?)))
+        .collect()
 }
 
 fn as_changes(rows: Vec<Row>) -> Vec<Change> {

@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use stonework_control::rename_file;
+use stonework_map::PublicKey;
+
+use crate::registry::State;
 
 const PREFIX: &str = "origin-";
 
@@ -21,9 +24,12 @@ const PREFIX: &str = "origin-";
 pub(crate) struct Origin(pub(crate) PathBuf);
 
 impl Origin {
-    /// Whether the directory has the very file that [`Self::mark`] has made.
-    pub(crate) fn has(&self, born_ns: u128) -> bool {
-        birth_ns(&self.path(born_ns)) == Some(born_ns)
+    /// Doubts the directory's state, unless the directory has the very file that [`Self::mark`] has made.
+    pub(crate) fn check(&self, state: &mut State, listed_admins: &[PublicKey]) {
+        if (state.meta.origin).is_some_and(|it| birth_ns(&self.path(it)) != Some(it)) {
+            tracing::warn!("the manager's state is a copy, and may be old; see docs/MANAGER.md");
+            state.doubt(listed_admins);
+        }
     }
 
     /// Makes a new file durably, and returns its birth time.
