@@ -10,6 +10,9 @@ use stonework_map::{Signed, Verified};
 
 use crate::{HeartbeatReport, Revocation, SignedRecord};
 
+/// So many former keys of a server are shown unasked. The manager must not take them for a full page.
+const MAX_OWN: usize = Revocation::PAGE / 2;
+
 /// By revision.
 #[derive(Clone, Debug, Default)]
 pub struct Revocations(BTreeMap<u64, Verified<Revocation>>);
@@ -37,13 +40,20 @@ impl Revocations {
 
     /// Adds the newest revocation to a report, after the page that the manager has
     /// [asked for](crate::ManagerCommands::wanted_revocations_after).
+    ///
+    /// Those of the former keys of the server in the report's enrolment follow. A manager that knows the
+    /// server by such a key would otherwise never come to ask it for anything.
     pub fn show_in(&self, report: &mut HeartbeatReport, wanted_after: Option<u64>) {
         report.revoked_through = self.0.keys().next_back().copied().unwrap_or(0);
         let page = wanted_after.into_iter().flat_map(|after| {
             let rest = self.0.range((Bound::Excluded(after), Bound::Unbounded));
             rest.take(Revocation::PAGE).map(|(_, it)| it.signed())
         });
-        let shown = page.chain(self.iter().next_back()).cloned();
+        let server = report.enrolment.as_ref().map(|it| it.claim().server);
+        let own = (self.iter().rev().skip(1))
+            .filter(|it| server.is_some() && it.claim().server == server)
+            .take(MAX_OWN);
+        let shown = page.chain(self.iter().next_back()).chain(own).cloned();
         report.shown.extend(shown.map(SignedRecord::Revocation));
     }
 }

@@ -12,8 +12,7 @@ use std::collections::BTreeMap;
 use stonework_control::{Attachment, AttachmentId};
 use stonework_map::{Access, PublicKey, VolumeId};
 
-use crate::names::UNNAMED;
-use crate::registry::{AttachmentEntry, Principal, Registry, VolumeEntry};
+use crate::registry::{AttachmentEntry, Principal, Registry, VolumeEntry, provisional_node_name};
 use crate::requests::attachments::conflict;
 
 /// The genuine claims that wait for the checks of their volumes' logs. Their nodes repeat them only at their
@@ -146,7 +145,7 @@ fn register(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> Opti
     let has_retired_key =
         (registry.nodes.get(&name)).is_some_and(|it| !registry.is_registered(&it.key));
     if registry.kind_of(&name).is_some() && !has_retired_key {
-        name = format!("{UNNAMED}node-{:.16}", key.to_string());
+        name = provisional_node_name(key, &name);
     }
     registry.add_node(name.clone(), key, claim.proof.role);
     Some(name)

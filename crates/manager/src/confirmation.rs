@@ -155,7 +155,27 @@ impl Revoked<'_> {
         self.check_revocations(name, |it| {
             it.key == *key || it.name == *name || (server.is_some() && it.server == server)
         })?;
-        server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
+        match server {
+            Some(id) => self.check_no_old_key_has_a_seat(id),
+            None => self.check_no_ended_grant_is_honoured(name),
+        }
+    }
+
+    /// Another host could relay what the key signs, while a shared log honours its grant. The node's
+    /// attachments have gone with it, so the manager cannot tell which of those logs matter.
+    fn check_no_ended_grant_is_honoured(self, name: &str) -> Result<(), Refusal> {
+        let registry = self.registry;
+        let unfenced = registry.kept_volumes().iter().find(|&&id| {
+            registry.volume(id).log.sharing.is_some() && !fence_holds(registry, self.liveness, id)
+        });
+        unfenced.map_or(Ok(()), |&id| Err(self.may_still_write(name, id)))
+    }
+
+    fn may_still_write(self, name: &str, volume: VolumeId) -> Refusal {
+        unconfirmed(&format!(
+            "an old key of {name} may still write {}, until enough servers of its log have the change",
+            self.registry.volumes[&volume].name
+        ))
     }
 
     /// Refuses unless the revocations of the name's keys are confirmed.
@@ -174,10 +194,7 @@ impl Revoked<'_> {
             .find(|it| it.access.may_write() && !fence_holds(registry, self.liveness, it.volume));
         match unfenced.filter(|_| registry.retired_keys.values().any(|it| it.name == name)) {
             None => Ok(()),
-            Some(attachment) => Err(unconfirmed(&format!(
-                "an old key of {name} may still write {}, until enough servers of its log have the change",
-                registry.volumes[&attachment.volume].name
-            ))),
+            Some(attachment) => Err(self.may_still_write(name, attachment.volume)),
         }
     }
 

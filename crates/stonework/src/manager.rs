@@ -75,7 +75,7 @@ enum Command {
         old: String,
         /// Its new name
         new: String,
-        /// A server's failure domain [default: a domain of its own]
+        /// A server's failure domain [default: the one that it has shown, or else one of its own]
         #[arg(long, visible_alias = "rack")]
         domain: Option<String>,
     },

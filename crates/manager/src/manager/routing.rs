@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
-use stonework_control::{Attachments, Refusal, RefusalKind, Role};
+use stonework_control::{Attachments, HeartbeatReport, Refusal, RefusalKind, Role, SignedRecord};
 use stonework_map::{Petition, PublicKey};
 
 use super::{Awaited, Held, Manager};
@@ -44,11 +44,7 @@ impl Manager {
                 };
                 return Err(Refusal::new(kind, message));
             }
-            // This is done for any key, since an old state may not know the server.
-            let _ =
-                (self.recovery).handle_shown(&mut self.registry, &mut self.records, &report.shown);
-            recovery::enrol(&mut self.registry, key, report);
-            self.dispatch_events();
+            self.take_shown(key, report);
         } else if self.check_undoubted(key, &request).is_err() {
             let until = self.liveness.now() + DOUBT_WAIT;
             self.polls.hold(link, until, Held::Doubted(key, request));
@@ -147,6 +143,21 @@ impl Manager {
                 .check_registered(&key)
                 .and(Err(wrong_role(&key, &request))),
         }
+    }
+
+    /// An old state may not know the server, or know it by a former key. So any key may show revocations
+    /// and its enrolment. Other records count only from a server, since hosts have them too.
+    fn take_shown(&mut self, key: PublicKey, report: &HeartbeatReport) {
+        let (registry, records) = (&mut self.registry, &mut self.records);
+        let is_revocation = |it: &&SignedRecord| matches!(it, SignedRecord::Revocation(_));
+        let revocations = report.shown.iter().filter(is_revocation);
+        let _ = self.recovery.handle_shown(registry, records, revocations);
+        recovery::enrol(registry, key, report);
+        if let Some(Principal::Server(_)) = registry.principal(&key) {
+            let others = report.shown.iter().filter(|it| !is_revocation(it));
+            let _ = self.recovery.handle_shown(registry, records, others);
+        }
+        self.dispatch_events();
     }
 
     /// Refuses the request of an admin who may be revoked, and the use of such an admin's token.

@@ -330,7 +330,9 @@ impl Registry {
         if index.all.is_empty() {
             self.volume_attachments.remove(&volume);
         }
-        (self.node_attachments.entry(node.clone()).or_default()).remove(&id);
+        if let Some(old) = self.state.attachments.get(&id) {
+            (self.node_attachments.entry(old.node.clone()).or_default()).remove(&id);
+        }
 
         if let Some(entry) = entry {
             self.state.attachments.insert(id, entry);

@@ -63,6 +63,7 @@ impl Registry {
         audit!(INFO, node = name, "removed a node");
     }
 
+    /// If a node with a retired key has the new name, this one takes its place and its attachments.
     pub(crate) fn rename_node(&mut self, old: &str, new: String) {
         let node = self
             .state
@@ -74,7 +75,7 @@ impl Registry {
             self.state.attachments.edit(id).node = new.clone();
         }
 
-        self.node_attachments.insert(new.clone(), attachments);
+        (self.node_attachments.entry(new.clone()).or_default()).extend(attachments);
         // The key may have been revoked, and then it has no entry.
         if let Some(Principal::Node(name)) = self.principals.get_mut(&node.key) {
             name.clone_from(&new);

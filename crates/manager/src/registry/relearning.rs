@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stonework_control::{Enrolment, Revocation};
 use stonework_map::{Endpoint, Group, ServerId, Signed, Verified, Volume, VolumeId};
 
+use super::namesakes::provisional_server_name;
 use super::{Event, Intent, Principal, Registry, ServerEntry, VolumeEntry};
 use crate::names::{UNNAMED, UNNAMED_VOLUME};
 
@@ -29,6 +30,8 @@ impl Registry {
     pub(crate) fn adopt_revocation(&mut self, revocation: &Verified<Revocation>) {
         tracing::warn!(name = revocation.name, key = %revocation.key, "relearned that a key was revoked or changed");
         self.keep_revocation(revocation);
+        self.settle_server_name(&revocation.name);
+        self.settle_node_name(&revocation.name);
         self.events.push(Event::RevocationRelearned);
     }
 
@@ -92,11 +95,15 @@ impl Registry {
         });
 
         let domain = self.spell_domain(domain);
-        let known = self.servers[&server].name.clone();
-        if known.starts_with(UNNAMED) {
-            let name = self.kind_of(&name).map_or(name, |_| known);
-            self.rename_server(server, name, domain.clone());
+        if self.servers[&server].name.starts_with(UNNAMED) {
+            let provisional = match name.starts_with(UNNAMED) {
+                true => name.clone(),
+                false => provisional_server_name(server, &name),
+            };
+            self.rename_server(server, provisional, domain.clone());
         }
+        let prefix = provisional_server_name(server, "");
+        self.settle_server_name(name.strip_prefix(&prefix).unwrap_or(&name));
         if self.servers[&server].domain_revision < domain_revision {
             let entry = self.state.servers.edit(&server);
             (entry.domain, entry.domain_revision) = (domain, domain_revision);

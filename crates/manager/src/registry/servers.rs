@@ -52,9 +52,11 @@ impl Registry {
 
         self.state.tokens.remove(&name);
         self.unsaved_standings.remove(&id);
-        if self.principals.get(&key) == Some(&Principal::Server(id)) {
-            let server = Some(id);
+        let server = Some(id);
+        if key == unusable_key(id) {
             self.refuse_key(key, RetiredKey { name, server });
+        } else if self.principals.get(&key) == Some(&Principal::Server(id)) {
+            self.retire_key(key, &name, server);
         }
         self.events.push(Event::ServerRemoved(id, key));
     }

@@ -95,7 +95,6 @@ fn a_reader_cannot_write_with_a_sharers_key_that_was_changed() {
 }
 
 #[test]
-#[should_panic(expected = "a stranger has begun a recovery")]
 fn a_stranger_with_a_deleted_volumes_record_does_not_halt_a_resumed_manager() {
     let mut world = World::with_volume(6);
     let backup = world.manager.copy();

@@ -12,6 +12,7 @@ mod faults;
 mod full_clusters;
 mod histories;
 mod joiners;
+mod keys_after_restores;
 mod log_placement;
 mod lying_hosts;
 mod lying_servers;

@@ -351,7 +351,6 @@ fn a_restore_relearns_the_members_of_a_group_that_has_no_volume() {
 }
 
 #[test]
-#[should_panic(expected = "the manager recovers again")]
 fn a_volume_that_came_and_went_after_the_back_up_causes_no_second_recovery() {
     let mut world = World::new(6);
     world.add_server("rack-6");

@@ -224,7 +224,7 @@ fn a_change_of_key_that_is_found_in_one_group_is_completed() {
             ..Default::default()
         };
         world
-            .call("stranger", Request::Heartbeat(report.into()))
+            .call("s0", Request::Heartbeat(report.into()))
             .unwrap_err();
 
         world.servers[5].key = key("new");

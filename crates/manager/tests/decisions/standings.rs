@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, Request};
+use stonework_control::{HeartbeatReport, RefusalKind, SignedRecord};
 use stonework_storage::Memory;
 
 use crate::world::*;
@@ -168,7 +168,14 @@ fn a_close_waits_for_servers_whose_new_keys_a_restored_manager_lacks() {
         world.write(A, "v", 4096, 4096, 2).unwrap();
         world.kill_host(A);
         (2..4).for_each(|index| world.kill(index));
+        let groups = world.manager.groups().map(|it| it.signed().clone());
+        let report = HeartbeatReport {
+            shown: groups.map(SignedRecord::Group).collect(),
+            ..Default::default()
+        };
         world.start_manager_on(backup, Provenance::Backup);
+        // A group's record gives a new key only once the old one is known as revoked.
+        _ = world.call("s0", Request::Heartbeat(report.into()));
         world.run_until(|world| world.resume(true).is_ok());
         (2..4).for_each(|index| world.add_server(&format!("rack-{index}")));
         assert_the_close_waits(&mut world);

@@ -245,10 +245,15 @@ impl World {
     // Servers.
 
     pub fn add_server(&mut self, domain: &str) {
+        self.add_server_named(&format!("s{}", self.servers.len()), domain);
+    }
+
+    /// Its key and its address still follow from its index.
+    pub fn add_server_named(&mut self, given_name: &str, domain: &str) {
         let name = format!("s{}", self.servers.len());
         let (key, domain) = (key(&name), domain.to_owned());
         let added = self.admin(AdminRequest::AddServer {
-            name: name.clone(),
+            name: given_name.into(),
             key: key.public(),
             domain,
         });

@@ -1,0 +1,173 @@
+//! Keys that were changed or removed after a back-up, in whatever order their owners call the restored manager.
+
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
+use stonework_control::{Attachment, RefusalKind, Role};
+
+use crate::world::*;
+
+fn remove_server(world: &mut World, index: usize) {
+    world.kill(index);
+    let (name, force) = (format!("s{index}"), true);
+    (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+    world.run_until(|world| name_of(world, index).is_none());
+    world.wait_ok();
+}
+
+fn name_of(world: &mut World, index: usize) -> Option<String> {
+    let key = world.servers[index].key.public();
+    let mut views = world.server_views().into_iter();
+    views.find(|it| it.key == key).map(|it| it.name)
+}
+
+fn change_key(world: &mut World, name: &str, new: &str) {
+    let (key, now) = (key(new).public(), world.now);
+    world.manager.change_key(name, key, now).unwrap();
+}
+
+#[test]
+fn a_removed_server_is_not_let_in_again() {
+    let mut world = World::with_volume(7);
+    let backup = world.manager.copy();
+    remove_server(&mut world, 6);
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+
+    world.start(6);
+    world.run(5 * SECOND);
+    assert_eq!(name_of(&mut world, 6), None);
+}
+
+/// The server with the index 7 succeeds s0 under that name.
+fn use_a_name_again(world: &mut World) {
+    remove_server(world, 0);
+    world.add_server_named("s0", "rack-7");
+    world.run(5 * SECOND);
+    world.wait_ok();
+}
+
+#[test]
+fn a_successor_gets_its_name_back() {
+    for is_first_to_call in [false, true] {
+        let mut world = World::with_volume(7);
+        let backup = world.manager.copy();
+        use_a_name_again(&mut world);
+        // The removal is then not the newest revocation, which alone is shown unasked.
+        change_key(&mut world, "b", "b again");
+        world.run(5 * SECOND);
+
+        let late = 1..if is_first_to_call { 7 } else { 1 };
+        late.clone().for_each(|index| world.kill(index));
+        world.start_manager_on(backup, Provenance::Backup);
+        world.run(SECOND);
+        late.for_each(|index| world.start(index));
+        world.run_until(|world| world.resume(false).is_ok());
+        assert_eq!(name_of(&mut world, 7).unwrap(), "s0");
+    }
+}
+
+#[test]
+fn a_name_that_two_servers_with_good_keys_bear_means_neither() {
+    let mut world = World::with_volume(7);
+    let backup = world.manager.copy();
+    use_a_name_again(&mut world);
+    world.start_manager_on(backup, Provenance::Backup);
+    // Earlier releases signed no removal.
+    (world.servers.iter_mut()).for_each(|it| it.revocations = Default::default());
+    world.run_until(|world| world.resume(false).is_ok());
+
+    let (who, force) = ("s0".into(), false);
+    let revoked = world.admin(AdminRequest::Revoke { who, force });
+    assert_eq!(revoked, Err(RefusalKind::NotFound));
+
+    let (old, new, domain) = (name_of(&mut world, 7).unwrap(), "s0".into(), None);
+    (world.admin(AdminRequest::Rename { old, new, domain })).unwrap();
+    world.run(5 * SECOND);
+    let named = world.server_views().into_iter().find(|it| it.name == "s0");
+    assert_eq!(named.unwrap().domain, "rack-7");
+}
+
+#[test]
+fn a_restore_ends_after_a_rotation_of_all_keys() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    for index in 0..6 {
+        let new = format!("s{index} again");
+        world.kill(index);
+        change_key(&mut world, &format!("s{index}"), &new);
+        world.servers[index].key = key(&new);
+        world.start(index);
+        world.run(SECOND);
+        world.wait_ok();
+    }
+    change_key(&mut world, "b", "b again");
+    world.run(5 * SECOND);
+
+    world.start_manager_on(backup, Provenance::Backup);
+    world.vouch_for("manager");
+    world.run_until(|world| world.resume(false).is_ok());
+    world.wait_ok();
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+}
+
+fn find(world: &mut World, caller: &str, volume: &str) -> Attachment {
+    let volume = volume.into();
+    match world.call(caller, Request::Node(NodeRequest::Find { volume })) {
+        Ok(Reply::Attachment(found)) => found.attachment,
+        answer => panic!("the node lacks its volume: {answer:?}"),
+    }
+}
+
+#[test]
+fn a_node_with_a_new_key_keeps_its_volumes_if_it_calls_before_the_servers() {
+    let mut world = World::new(6);
+    let (name, key, role) = ("c".into(), key("c").public(), Role::Client);
+    (world.admin(AdminRequest::AddNode { name, key, role })).unwrap();
+    let volumes = ["old", "new"];
+    for volume in volumes {
+        world.create(volume, MIB).unwrap();
+    }
+    world.admin(attach("old", "c", false)).unwrap();
+    let backup = world.manager.copy();
+    change_key(&mut world, "c", "c again");
+    world.admin(attach("new", "c", false)).unwrap();
+    world.run(5 * SECOND);
+    let claims = volumes.map(|volume| find(&mut world, "c again", volume));
+
+    world.start_manager_on(backup, Provenance::Backup);
+    world.hold_heartbeats(3 * SECOND);
+    world.run(2 * SECOND);
+    let claim = NodeRequest::Claim(claims.to_vec());
+    _ = world.call("c again", Request::Node(claim));
+    world.run(5 * SECOND);
+    world.resume(false).unwrap();
+
+    for (volume, claim) in volumes.into_iter().zip(claims) {
+        assert_eq!(find(&mut world, "c again", volume).id, claim.id);
+        assert_eq!(world.view(volume).attachments[0].node, "c");
+    }
+}
+
+#[test]
+fn a_sharers_revocation_is_confirmed_only_once_its_grant_is_void() {
+    let mut world = World::new(6);
+    world.create("v", 4 * MIB).unwrap();
+    world.share(A, "v");
+    world.share(B, "v");
+    let (offset, data) = (0, vec![1; 4096].into());
+    let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.wait_for(write).unwrap();
+    let grant = world.find(B, "v").unwrap().credentials.grant.unwrap();
+
+    // The servers hear of the revocation, but store no proposal.
+    world.servers.iter_mut().for_each(|it| it.is_deaf = true);
+    let (who, force) = ("b".into(), false);
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
+    world.run(5 * SECOND);
+    let check = AdminRequest::CheckRevocation(key("b").public());
+    assert!(world.record("v").honours(grant.claim()));
+    assert_eq!(world.admin(check.clone()), Err(RefusalKind::Unconfirmed));
+
+    world.servers.iter_mut().for_each(|it| it.is_deaf = false);
+    world.run_until(|world| world.admin(check.clone()).is_ok());
+    assert!(!world.record("v").honours(grant.claim()));
+}
