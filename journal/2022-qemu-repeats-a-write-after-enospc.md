@@ -24,4 +24,6 @@ An exclusive guest is not guarded. Only its own later write could be undone, whi
 
 This first form caused four bugs, and [journal 2120](2120-a-copy-is-cut-anew.md) has the design that replaced it.
 
-**Tests.** `lab/reproducers/sharer_repeats_after_enospc.py`, and `only_a_flush_makes_a_write_the_copy_of_one_that_failed_halfway`.
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
+**Tests.** `lab/reproducers/sharer_repeats_after_enospc.py`.

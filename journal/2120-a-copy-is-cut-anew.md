@@ -22,4 +22,6 @@ A new write gets EIO if another sharer has changed any of that run, until its cl
 **Still open.** A guest that is migrated while it is stopped meets a gateway without those notes. The refusal after a lost connection still knows only a copy that covers it, which matters with `werror=stop`.
 By reading, a copy of `NO_HOLE` zeros reserves nothing where another sharer has trimmed its effect.
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_guest_that_is_continued_after_enospc_undoes_a_sharers_write.py`.

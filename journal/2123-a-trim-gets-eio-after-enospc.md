@@ -8,4 +8,6 @@
 
 **Fix.** An effect has a kind, and a change of the other kind ends it ([journal 2120](2120-a-copy-is-cut-anew.md)).
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_sharers_trim_gets_eio_after_enospc.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** A trim is never the copy of a write ([journal 2120](2120-a-copy-is-cut-anew.md)).
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_sharers_trim_succeeds_and_frees_nothing.py`.

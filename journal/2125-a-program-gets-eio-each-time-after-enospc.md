@@ -8,4 +8,6 @@
 
 **Fix.** Only the effect outlasts the connection, and it refuses nothing unless another sharer has written ([journal 2120](2120-a-copy-is-cut-anew.md)).
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_copy_that_once_got_enospc_gets_eio_ever_after.py`.

@@ -10,4 +10,6 @@
 
 It does not cover the shorter pieces into which LUKS or qcow2 may cut a request. That was not tried.
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_guests_long_zeroing_undoes_a_sharers_write_after_enospc.py`.

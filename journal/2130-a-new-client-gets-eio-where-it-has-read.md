@@ -10,4 +10,6 @@
 
 **Cost.** By reading, a QEMU that reads such a place on a new connection before it sends its copy is no longer guarded, as in [journal 2133](2133-a-backup-of-a-stopped-guest.md).
 
+**Since replaced.** A sharer is no longer told ENOSPC, and this guard is gone ([journal 2440](2440-a-sharer-waits-for-room.md)).
+
 **Test.** `lab/reproducers/finds/writes/a_new_client_gets_eio_where_it_has_just_read.py`.

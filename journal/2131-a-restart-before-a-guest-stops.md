@@ -6,6 +6,6 @@
 
 **Cause.** QEMU flushes only when its other requests have ended. Until then only the connection knows the write's [effects](2120-a-copy-is-cut-anew.md). By reading, any lost connection does the same.
 
-**Not fixed.** The effects could stand whenever a connection ends without `NBD_CMD_DISC`. That would not cover a crash, and would give EIO to more clients that send no copy. It was not tried.
+**Fix.** A sharer's write waits for room, so QEMU repeats nothing. [Journal 2440](2440-a-sharer-waits-for-room.md) has the cost. Notes that stand whenever a connection ends would not have covered a crash.
 
 **Test.** `lab/reproducers/finds/writes/a_restart_before_a_guest_stops_undoes_a_sharers_write.py`.

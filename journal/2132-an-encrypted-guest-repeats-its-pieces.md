@@ -6,6 +6,6 @@
 
 **Cause.** QEMU sends that request in pieces of 1 MiB, and repeats them all. The gateway remembers a successful piece only if it has 32 MiB ([journal 2126](2126-a-long-write-is-repeated-from-its-start.md)).
 
-**Not fixed.** NBD does not mark the pieces of one request. To remember shorter ones would cost a hash of many ordinary writes, and count them among a failed neighbour's effects. It was not tried.
+**Fix.** A sharer's write waits for room, so QEMU repeats nothing. [Journal 2440](2440-a-sharer-waits-for-room.md) has the cost. No guard could have done that, since NBD does not mark the pieces of one request.
 
 **Test.** `lab/reproducers/finds/writes/an_encrypted_guest_undoes_a_sharers_write_after_enospc.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The back-up reads over the guest's own connection. The gateway takes such a read to show that the guest has gone on, and forgets the failed write's [effects](2120-a-copy-is-cut-anew.md).
 
-**Not fixed.** NBD does not say for whom QEMU reads. If no read ended an effect, clients that send no copy would get EIO where they have just read ([journal 2130](2130-a-new-client-gets-eio-where-it-has-read.md)). Nothing was tried.
+**Fix.** A sharer's write waits for room, so QEMU repeats nothing. [Journal 2440](2440-a-sharer-waits-for-room.md) has the cost. NBD does not say for whom QEMU reads, so no rule about reads was right. The back-up now begins once there is room.
 
 **Test.** `lab/reproducers/finds/writes/a_backup_of_a_stopped_guest_undoes_a_sharers_write.py`.

@@ -1,4 +1,4 @@
-"""A shared volume on a group with two full disks must stay readable. Nobody lies.
+"""A volume on a group with two full disks must stay readable. Nobody lies.
 
 The guest fills the two small disks, and then tries scattered writes to new blocks, which fail as they should. Each burst
 has the steward close the log in search of room, and reads must get in between.
@@ -13,8 +13,8 @@ ENOSPC, BURST = 28, 1000
 DEFECT = "a read of a block that was written long ago has waited for 60 s"
 
 with Cluster(gateway_toml="wait_for_room_seconds = 0", capacity=[256 * M] * 4 + [64 * M] * 2) as cluster:
-    cluster.sh("volume", "create", "shared", "--size", "16G")
-    uri = cluster.attach("shared", 0, "--mode", "shared")
+    cluster.sh("volume", "create", "guest", "--size", "16G")
+    uri = cluster.attach("guest")
     disk, data, offset = Nbd(uri), os.urandom(M), 0
     while disk.write(offset, data) == 0:
         offset += M
@@ -24,8 +24,8 @@ with Cluster(gateway_toml="wait_for_room_seconds = 0", capacity=[256 * M] * 4 + 
         # The pause makes sure that the whole burst is under way at once.
         cluster.kill("g0")
         cluster.start("g0")
-        cluster.wait(lambda: cluster.log("g0").count("serving shared") > attempt + 1)
-        cluster.attach("shared", 0, "--mode", "shared")
+        cluster.wait(lambda: cluster.log("g0").count("serving guest") > attempt + 1)
+        cluster.attach("guest")
         disk = Nbd(uri)
         cluster.pause("s4", "s5")
         for index in range(BURST):

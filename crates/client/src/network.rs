@@ -168,6 +168,25 @@ struct HeldVolume {
 }
 
 impl HeldVolume {
+    fn start(
+        &mut self,
+        context: &Context,
+        outbox: &Rc<RefCell<Outbox>>,
+        (id, progress): (RequestId, Progress),
+        request: Request,
+    ) {
+        if self.opening.needs_takeover(&request) {
+            self.want_takeover(context.now());
+        }
+        let (opening, outbox) = (self.opening.clone(), outbox.clone());
+        let deliver = async move {
+            let is_trim = matches!(request, Request::Trim { .. });
+            let result = opening.attempt(request, progress).await;
+            outbox.borrow_mut().deliver(id, is_trim, result);
+        };
+        context.spawn(deliver).detach();
+    }
+
     fn want_takeover(&mut self, now: Time) {
         if !std::mem::replace(&mut self.wants_takeover, true) {
             self.refresh_at = Some(now);
@@ -240,10 +259,18 @@ impl Network {
                 continue;
             }
             // The message that opens the attachment came before any request, and has been read.
-            let held = self
-                .held(&attachment)
-                .expect("it is open here until it ends");
-            held.limiter.push((id, progress), request);
+            let held = self.volumes.get_mut(&attachment.subject());
+            let held = held.filter(|held| held.attachment.is(&attachment));
+            let held = held.expect("it is open here until it ends");
+            if let Some(result) = held.opening.at_once(&request) {
+                let is_trim = matches!(request, Request::Trim { .. });
+                self.outbox.borrow_mut().deliver(id, is_trim, result);
+            } else if progress.begin_attempt() {
+                held.limiter.push((id, progress), request);
+            } else {
+                // A write that waits for room must not use up the rate of those that overtake it.
+                held.start(self.driver.context(), &self.outbox, (id, progress), request);
+            }
             self.advance(attachment.subject());
         }
         self.new_requests = new_requests;
@@ -389,17 +416,8 @@ impl Network {
             return;
         };
 
-        while let Some(((id, progress), request)) = held.limiter.poll(context.now()) {
-            if held.opening.needs_takeover(&request) {
-                held.want_takeover(context.now());
-            }
-            let (opening, outbox) = (held.opening.clone(), self.outbox.clone());
-            let deliver = async move {
-                let is_trim = matches!(request, Request::Trim { .. });
-                let result = opening.attempt(request, progress).await;
-                outbox.borrow_mut().deliver(id, is_trim, result);
-            };
-            context.spawn(deliver).detach();
+        while let Some((tag, request)) = held.limiter.poll(context.now()) {
+            held.start(context, &self.outbox, tag, request);
         }
         self.timers
             .extend(held.limiter.poll_timeout().map(|due| (due, volume)));

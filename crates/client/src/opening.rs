@@ -12,14 +12,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stonework_map::{Access, NodeKey, SECTOR_BYTES};
 use stonework_task::{Signal, first};
-use stonework_volume::{Effect, Error, Handle, Progress, Reply, Request, Resources, Role, Tuning};
+use stonework_volume::{Error, Handle, Progress, Reply, Request, Resources, Role, Tuning};
 
 use crate::attachment::Attachment;
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
-
-/// What a comparison holds in memory at a time.
-const MAX_COMPARED_BYTES: u64 = 1 << 20;
 
 /// One attachment, on the thread of its network.
 pub(crate) struct Opening {
@@ -53,6 +50,14 @@ impl Opening {
         })
     }
 
+    /// The outcome of a request that has nothing to do, and so must cost no rate and no takeover.
+    pub fn at_once(&self, request: &Request) -> Option<Result<Reply, Error>> {
+        if request.is_change() && !self.access.may_write() {
+            return Some(Err(Error::ReadOnly));
+        }
+        self.handle.at_once(request)
+    }
+
     /// Whether this request cannot begin before a takeover.
     pub fn needs_takeover(&self, request: &Request) -> bool {
         self.is_standby.get() && request.is_change()
@@ -68,11 +73,6 @@ impl Opening {
 
     /// Does what earlier attempts have left of a request.
     pub async fn attempt(&self, request: Request, progress: Progress) -> Result<Reply, Error> {
-        for (bytes, effect) in progress.take_repeated() {
-            if Box::pin(self.is_made(request.clip(bytes.clone()), &effect)).await? {
-                progress.note(bytes, []);
-            }
-        }
         let Some(rest) = progress.rest_of(&request) else {
             return self.call(request, progress).await;
         };
@@ -80,55 +80,6 @@ impl Opening {
             Box::pin(self.call(write, progress.clone())).await?;
         }
         Ok(Reply::Done)
-    }
-
-    /// Whether a change that may repeat this effect is to be left out. That is right for a copy and for a new
-    /// change alike, if its bytes are there. Otherwise it must not undo what another sharer has written since.
-    async fn is_made(&self, change: Request, effect: &Effect) -> Result<bool, Error> {
-        let mut is_there = true;
-        self.scan(change.bytes(), |bytes, found| {
-            is_there &= match change.clip(bytes) {
-                Request::Write { data, .. } => data == found,
-                _ => found.iter().all(|&byte| byte == 0),
-            }
-        })
-        .await?;
-        if is_there {
-            return Ok(true);
-        }
-
-        if let Some(digest) = effect.digest.filter(|_| !effect.is_void()) {
-            let mut hasher = blake3::Hasher::new();
-            (self.scan(effect.bytes.clone(), |_, found| _ = hasher.update(&found))).await?;
-            // Other changes in flight must not take this one's bytes for another sharer's.
-            if Effect::digest(&hasher) == digest {
-                effect.void();
-            }
-        }
-        if effect.is_void() {
-            return Ok(false);
-        }
-        tracing::warn!(
-            volume = self.handle.credentials().volume.name,
-            "refused a write: it may repeat one that ran out of space halfway, and another sharer has \
-             replaced that since"
-        );
-        Err(Error::Refused)
-    }
-
-    /// Reads these bytes in order, and shows each lot with its range.
-    async fn scan(
-        &self,
-        bytes: Range<u64>,
-        mut show: impl FnMut(Range<u64>, Bytes),
-    ) -> Result<(), Error> {
-        let Range { mut start, end } = bytes;
-        while start < end {
-            let next = (start + 1).next_multiple_of(MAX_COMPARED_BYTES).min(end);
-            show(start..next, self.read(start..next).await?);
-            start = next;
-        }
-        Ok(())
     }
 
     async fn call(&self, request: Request, progress: Progress) -> Result<Reply, Error> {

@@ -14,11 +14,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stonework_client::{Effect, Request};
+use stonework_client::Request;
 use stonework_control::{Attachment, Capability};
 use stonework_map::BLOCK_BYTES;
-
-use crate::effects::{Effects, MAX_EFFECTS};
 
 /// A full ledger forgets its oldest entry. It has room for all the requests of one connection.
 pub(crate) const MAX_ENTRIES: usize = 2048;
@@ -26,12 +24,16 @@ pub(crate) const MAX_ENTRIES: usize = 2048;
 /// A client sends its second copies before it has made this many other writes since its connection was lost.
 const MAX_SUSPECT_WRITES: u64 = 1 << 16;
 
+/// The rows for [`Leftover`]s, and the writes after which a guest has sent its copies of those.
+const MAX_LEFTOVERS: usize = 1024;
+const MAX_WRITES_BEFORE_COPY: u64 = 1024;
+
 const EXTENSION: &str = "ledger";
 const FORMAT: u64 = u64::from_le_bytes(*b"ledger-2");
 
 type Row = [u64; 4];
 const ROW_BYTES: usize = size_of::<Row>();
-const EFFECTS_OFFSET: usize = (1 + MAX_ENTRIES) * ROW_BYTES;
+const LEFTOVERS_OFFSET: usize = (1 + MAX_ENTRIES) * ROW_BYTES;
 
 /// Stands in the header in place of a boot, when the file is synced and nobody has it open.
 const CLOSED: u64 = 0;
@@ -90,6 +92,13 @@ impl Entry {
         let is_settled = self.receipt == Receipt::Settled;
         [number, place, contents, is_settled.into()]
     }
+}
+
+/// Bytes that a change had covered when an earlier release answered it with ENOSPC. Its guest may have stayed
+/// stopped through the upgrade, and then sends it again. This release makes no leftovers.
+struct Leftover {
+    bytes: Range<u64>,
+    is_trim: bool,
 }
 
 /// The ledgers of all shared attachments.
@@ -179,7 +188,7 @@ impl Ledger {
 /// ```text
 ///   row 0                 the boot that has the file open, or CLOSED | 1 if entries have been lost | FORMAT | 0
 ///   rows 1..=MAX_ENTRIES  an entry's number, or 0 if the row is free | place | contents | 1 if it is settled
-///   MAX_EFFECTS more      the start of an effect | its end, or 0 if the row is free | its digest | 1 if it has one
+///   MAX_LEFTOVERS more    the start of a leftover | its end, or 0 if the row is free | unused | 0 for a trim
 /// ```
 pub(crate) struct LedgerFile {
     /// Holds the lock, until the ledger is closed.
@@ -190,7 +199,9 @@ pub(crate) struct LedgerFile {
     last_number: u64,
     connections: u64,
     has_lost_entries: bool,
-    effects: Effects,
+    leftovers: Vec<Leftover>,
+    /// The last number when the file was opened.
+    opened_at: u64,
 }
 
 impl LedgerFile {
@@ -200,7 +211,7 @@ impl LedgerFile {
         // A gateway that is stopping has given up its port, and has yet to write `CLOSED`.
         file.try_lock()?;
         let mut bytes = Vec::new();
-        let file_bytes = (1 + MAX_ENTRIES + MAX_EFFECTS) * ROW_BYTES;
+        let file_bytes = (1 + MAX_ENTRIES + MAX_LEFTOVERS) * ROW_BYTES;
         (&file).take(file_bytes as u64).read_to_end(&mut bytes)?;
         bytes.resize(file_bytes, 0);
 
@@ -224,7 +235,7 @@ impl LedgerFile {
         file.write_all_at(&bytes, 0)?;
         file.sync_all()?;
 
-        let (bytes, effect_bytes) = bytes.split_at(EFFECTS_OFFSET);
+        let (bytes, leftover_bytes) = bytes.split_at(LEFTOVERS_OFFSET);
         let rows = bytes.chunks(ROW_BYTES).map(decode).enumerate().skip(1);
         let last_number = rows.clone().map(|(_, it)| it[0]).max().unwrap_or(0);
         let (mut entries, mut free_rows) = (BTreeMap::new(), Vec::new());
@@ -244,15 +255,15 @@ impl LedgerFile {
                 _ => drop(entries.insert(number, entry)),
             }
         }
-        let mut effects = Effects::default();
-        for [start, end, digest, has_digest] in effect_bytes.chunks(ROW_BYTES).map(decode) {
-            if start < end {
-                let digest = (has_digest == 1).then_some(digest);
-                effects.add(Effect::new(start..end, digest), last_number);
-            }
-        }
+        let leftovers = (leftover_bytes.chunks(ROW_BYTES).map(decode))
+            .filter(|[start, end, ..]| start < end)
+            .map(|[start, end, _, has_data]| Leftover {
+                bytes: start..end,
+                is_trim: has_data == 0,
+            });
         Ok(Self {
-            effects,
+            leftovers: leftovers.collect(),
+            opened_at: last_number,
             file: Some(file),
             entries,
             free_rows,
@@ -349,38 +360,28 @@ impl LedgerFile {
         }
     }
 
-    /// Uses the [effects](crate::effects) that stand, and forgets those that have ended by then.
-    pub fn with_effects<T>(&mut self, work: impl FnOnce(&mut Effects) -> T) -> T {
-        let outcome = work(&mut self.effects);
-        if self.effects.prune(self.last_number) {
-            self.write_effects();
+    /// Says whether a change of these bytes meets any [`Leftover`]. It must then be refused, which uses those bytes up.
+    pub fn take_leftovers(&mut self, bytes: &Range<u64>, is_trim: bool) -> bool {
+        if self.leftovers.is_empty() {
+            return false;
         }
-        outcome
-    }
+        if self.last_number - self.opened_at > MAX_WRITES_BEFORE_COPY {
+            self.leftovers.clear();
+        }
 
-    pub fn add_effects(&mut self, effects: Vec<Effect>) {
-        for effect in effects {
-            self.effects.add(effect, self.last_number);
-        }
-        self.write_effects();
-    }
+        let met = Vec::from_iter(self.leftovers.extract_if(.., |it| {
+            it.is_trim == is_trim && it.bytes.start < bytes.end && bytes.start < it.bytes.end
+        }));
+        let rest = (met.iter())
+            .flat_map(|it| [it.bytes.start..bytes.start, bytes.end..it.bytes.end])
+            .filter(|bytes| !bytes.is_empty());
+        (self.leftovers).extend(rest.map(|bytes| Leftover { bytes, is_trim }));
 
-    fn write_effects(&self) {
-        let mut rows = vec![encode(Row::default()); MAX_EFFECTS];
-        for (row, Effect { bytes, digest, .. }) in rows.iter_mut().zip(self.effects.iter()) {
-            *row = encode([
-                bytes.start,
-                bytes.end,
-                digest.unwrap_or(0),
-                digest.is_some().into(),
-            ]);
+        if let Some(file) = self.file.as_ref().filter(|_| self.leftovers.is_empty()) {
+            // Rows that stay in the file cost only needless refusals.
+            let _ = file.write_all_at(&[0; MAX_LEFTOVERS * ROW_BYTES], LEFTOVERS_OFFSET as u64);
         }
-        let write = |file: &File| {
-            file.write_all_at(rows.as_flattened().as_flattened(), EFFECTS_OFFSET as u64)
-        };
-        if let Some(Err(error)) = self.file.as_ref().map(write) {
-            tracing::error!(%error, "cannot note a failed write under `state_dir`");
-        }
+        !met.is_empty()
     }
 
     pub fn close(&mut self) -> io::Result<()> {
@@ -449,8 +450,8 @@ mod tests {
         assert!(fs::read(&file).unwrap() == bytes);
     }
 
-    #[test]
-    fn format() {
+    /// Byte for byte what the first release with this format wrote for two entries and two leftovers.
+    fn released_file() -> tempfile::NamedTempFile {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut ledger = LedgerFile::open(file.path(), 1).unwrap();
         let (offset, data) = (512, vec![7; 8192].into());
@@ -458,7 +459,29 @@ mod tests {
         for receipt in [Receipt::Missing, Receipt::Settled] {
             ledger.add(fingerprint, receipt, 1, None).unwrap();
         }
-        ledger.add_effects(vec![Effect::new(1..2, Some(3)), Effect::new(4..5, None)]);
+        ledger.write_row(MAX_ENTRIES + 1, [1, 2, 3, 1]).unwrap();
+        ledger.write_row(MAX_ENTRIES + 2, [4, 5, 0, 0]).unwrap();
         assert_eq!(hash(&fs::read(&file).unwrap()), 7201641754631131722);
+        file
+    }
+
+    #[test]
+    fn format() {
+        let ledger = LedgerFile::open(released_file().path(), 1).unwrap();
+        assert_eq!((ledger.entries.len(), ledger.leftovers.len()), (2, 2));
+    }
+
+    #[test]
+    fn a_change_that_got_enospc_before_an_upgrade_is_refused_once() {
+        let file = released_file();
+        let open = || LedgerFile::open(file.path(), 1).unwrap();
+        drop(open());
+
+        let mut ledger = open();
+        assert!(!ledger.take_leftovers(&(2..9), false));
+        assert!(ledger.take_leftovers(&(0..9), false) && !ledger.take_leftovers(&(0..9), false));
+        assert!(ledger.take_leftovers(&(0..9), true));
+        drop(ledger);
+        assert!(open().leftovers.is_empty());
     }
 }

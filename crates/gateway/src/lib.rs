@@ -21,7 +21,6 @@ mod busy_poll;
 mod config;
 mod connections;
 mod disconnects;
-mod effects;
 mod error;
 mod exports;
 mod ledger;

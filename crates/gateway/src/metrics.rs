@@ -20,6 +20,8 @@ pub(crate) struct RequestStart {
     pub started_at: Instant,
     /// When it was last seen to wait for its rate limit, or else when it started.
     pub admitted_at: Instant,
+    /// When it first found the disks full.
+    pub refused_at: Option<Instant>,
 }
 
 impl RequestStart {
@@ -35,6 +37,7 @@ impl RequestStart {
             bytes: request.data_bytes() as u32,
             started_at: now,
             admitted_at: now,
+            refused_at: None,
         }
     }
 }
@@ -46,6 +49,7 @@ pub(crate) struct Stats {
     pub failures: BTreeMap<&'static str, u64>,
     pub holders: Counters,
     pub unfinished: u64,
+    pub waiting_for_room: u64,
     pub oldest_started_at: Option<Instant>,
 }
 
@@ -106,6 +110,7 @@ impl Metrics {
             let oldest = stats.oldest_started_at.get_or_insert(start.admitted_at);
             *oldest = start.admitted_at.min(*oldest);
             stats.unfinished += 1;
+            stats.waiting_for_room += u64::from(start.refused_at.is_some());
         }
 
         self.snapshot.publish(stats);

@@ -24,8 +24,6 @@
 //! if it has been merged with its neighbours. That ends when the client reads those bytes or writes a
 //! part of them, which no guest does while it awaits the write.
 //!
-//! A write that gets ENOSPC is guarded by its [effects](crate::effects) instead.
-//!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
 use std::collections::VecDeque;
@@ -34,10 +32,9 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use stonework_client::{Progress, Request};
+use stonework_client::Request;
 
 use crate::disconnects::Path;
-use crate::effects::{Seen, Trail, Unflushed};
 use crate::ledger::{Fingerprint, Ledger, Receipt};
 use crate::socket::{Delivery, Socket};
 
@@ -78,8 +75,6 @@ struct UnconfirmedWrite {
     cookie: u64,
     /// The number of its entry.
     number: u64,
-    bytes: Range<u64>,
-    trail: Trail,
     /// How many writes the connection had answered with this one, or 0.
     answers: u64,
     /// How much had been written to the socket when all of the reply was in it.
@@ -110,8 +105,6 @@ pub(crate) struct ResendGuard {
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
     refusals: Vec<Refusal>,
-    unflushed: Unflushed,
-    seen: Seen,
     /// How many writes have been answered, and up to which of those the replies have been taken.
     answers: u64,
     taken_answers: u64,
@@ -131,8 +124,6 @@ impl ResendGuard {
             unanswered: VecDeque::new(),
             answered: VecDeque::new(),
             refusals: Vec::new(),
-            unflushed: Unflushed::default(),
-            seen: Seen::default(),
             answers: 0,
             taken_answers: 0,
             delay: None,
@@ -151,7 +142,6 @@ impl ResendGuard {
         request: &Request,
         last_awaited: &mut Option<u64>,
     ) -> Poll<Result<(), Doubt>> {
-        self.seen.void();
         let fingerprint = Fingerprint::of(bytes, request);
         let mut ledger = self.ledger.lock();
         if ledger.has_lost_entries() && self.may_outlive_host {
@@ -179,18 +169,17 @@ impl ResendGuard {
         for &earlier in &missing {
             ledger.note_receipt(earlier, Receipt::Settled);
         }
+        let is_leftover = ledger.take_leftovers(bytes, matches!(request, Request::Trim { .. }));
         drop(ledger);
         self.unanswered.push_back(UnconfirmedWrite {
             cookie,
             number,
-            bytes: bytes.clone(),
-            trail: Trail::default(),
             answers: 0,
             sent_bytes: None,
         });
 
         let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes));
-        let is_new = missing.is_empty() && equal.is_none() && !is_forbidden;
+        let is_new = missing.is_empty() && equal.is_none() && !is_forbidden && !is_leftover;
         self.end_refusals(|it| {
             it.number + MAX_WRITES_AFTER_REFUSAL < number
                 || it.bytes == *bytes
@@ -207,40 +196,12 @@ impl ResendGuard {
         Poll::Ready(Err(Doubt::MayBeResent))
     }
 
-    /// The progress with which an admitted write, or a part of one, begins.
-    pub fn progress_of(&self, part: &Request) -> Progress {
-        self.ledger.lock().with_effects(|it| it.progress_of(part))
-    }
-
-    /// The write with this cookie, or a part of it, has succeeded, or else has failed with this progress.
-    pub fn handle_outcome(&mut self, cookie: u64, part: &Request, failure: Option<&Progress>) {
-        let Some(write) = self.unanswered.iter_mut().find(|it| it.cookie == cookie) else {
-            return;
-        };
-        (self.unflushed).handle_outcome(&write.bytes, &mut write.trail, part, failure);
-        if failure.is_none() && part.bytes().end == write.bytes.end {
-            (self.ledger.lock()).with_effects(|it| it.handle_success(&write.bytes));
-        }
-    }
-
     pub fn handle_flush(&mut self) {
         self.refusals.iter_mut().for_each(|it| it.stands = true);
-        let effects = self.unflushed.take_failed();
-        if !effects.is_empty() {
-            self.ledger.lock().add_effects(effects);
-        }
     }
 
     pub fn handle_read(&mut self, bytes: &Range<u64>) {
         self.end_refusals(|it| overlap(&it.bytes, bytes));
-        self.unflushed.handle_use(bytes);
-        self.ledger.lock().with_effects(|it| {
-            it.handle_read(bytes, &mut self.seen);
-            // A tool that only looks at the volume says nothing of its guest.
-            if self.answers > 0 {
-                self.seen.void();
-            }
-        });
     }
 
     fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
@@ -274,6 +235,19 @@ impl ResendGuard {
         let is_old = |it: &mut UnconfirmedWrite| it.answers + MAX_ANSWERED_WRITES <= self.answers;
         if let Some(oldest) = self.answered.pop_front_if(is_old) {
             self.confirm(oldest);
+        }
+    }
+
+    /// The write with this cookie has been given up with no effect and no reply, so its copy will be new.
+    pub fn handle_withdrawal(&mut self, cookie: u64) {
+        let is_unique = self
+            .unanswered
+            .iter()
+            .filter(|it| it.cookie == cookie)
+            .count()
+            == 1;
+        if is_unique && let Some(write) = take(&mut self.unanswered, cookie) {
+            self.confirm(write);
         }
     }
 
@@ -507,28 +481,6 @@ mod tests {
         }
         drop(qemu);
         assert!(!write(&mut connect(&host.start_gateway(BOOT)), 1, 7));
-    }
-
-    #[test]
-    fn only_a_flush_makes_a_write_the_copy_of_one_that_failed_halfway() {
-        let host = Host::new();
-        let mut qemu = connect(&host.start_gateway(BOOT));
-        let [first, second] = [2, 4].map(|offset| Request::Trim { offset, length: 2 });
-        let is_copy = |guard: &ResendGuard| !guard.progress_of(&first).take_repeated().is_empty();
-        assert!(qemu.admit(1, &(2..6), &first, &mut None).is_ready());
-        qemu.handle_outcome(1, &first, None);
-        qemu.handle_outcome(1, &second, Some(&Progress::default()));
-        qemu.handle_reply(1);
-        assert!(!is_copy(&qemu));
-        qemu.handle_flush();
-        assert!(is_copy(&qemu));
-
-        drop(qemu);
-        let mut next = connect(&host.start_gateway(BOOT));
-        next.handle_read(&(0..3));
-        assert!(is_copy(&next) && write(&mut next, 1, 9));
-        next.handle_read(&(0..3));
-        assert!(!is_copy(&next));
     }
 
     #[test]

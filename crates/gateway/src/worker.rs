@@ -9,7 +9,7 @@
 //! **Invariant.** Every request that a session has handed over comes back to that session exactly
 //! once. A session is kept until all its requests have come back.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -35,6 +35,15 @@ const MIN_READS_TO_SPLIT: usize = 24;
 /// configured time.
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A sharer's write goes on waiting when that time is over. At ENOSPC, QEMU would stop its guest and later
+/// repeat the guest's whole write, which would undo what other sharers have written over its first blocks.
+/// Nothing marks those copies, since QEMU cuts and merges requests anew. Each attempt has the shared log
+/// closed, which pauses all sharers, so such writes are tried again together, and less often.
+const OVERDUE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How often the log names the volumes that have such writes.
+const OVERDUE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
 /// The manager gets `wait_for_room`, but within these bounds, to find room for a write whose client has gone.
 const MIN_ROOM_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_ROOM_PATIENCE: Duration = Duration::from_secs(5);
@@ -44,8 +53,6 @@ struct InFlightRequest {
     session: Token,
     ticket: RequestTicket,
     start: RequestStart,
-    /// When it first found the disks full.
-    refused_at: Option<Instant>,
 }
 
 struct SessionEntry {
@@ -68,10 +75,13 @@ pub(crate) struct Worker {
     /// Tokens are never reused.
     sessions: FxHashMap<Token, SessionEntry>,
     in_flight_requests: FxHashMap<RequestId, InFlightRequest>,
-    /// The writes that have found the disks full, in the order of their next attempts.
-    waiting_for_room: VecDeque<(Instant, InFlightRequest)>,
-    /// When the requests in flight are next searched for writes that nobody wants.
+    /// The writes that have found the disks full, between their attempts.
+    waiting_for_room: Vec<InFlightRequest>,
+    /// When those are next tried again, and the writes that nobody wants are given up.
     review_at: Instant,
+    /// The same for the writes that have waited for longer than `wait_for_room`.
+    retry_overdue_at: Instant,
+    warn_of_overdue_at: Instant,
     /// The new requests of this turn: the reads, and all others. Both are empty between turns.
     new_reads: Vec<InFlightRequest>,
     new_others: Vec<InFlightRequest>,
@@ -99,8 +109,10 @@ impl Worker {
             network: seed.network.build(),
             sessions: FxHashMap::default(),
             in_flight_requests: FxHashMap::default(),
-            waiting_for_room: VecDeque::new(),
+            waiting_for_room: Vec::new(),
             review_at: Instant::now(),
+            retry_overdue_at: Instant::now(),
+            warn_of_overdue_at: Instant::now(),
             new_reads: Vec::new(),
             new_others: Vec::new(),
             active: Vec::new(),
@@ -136,10 +148,10 @@ impl Worker {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        let is_idle = self.in_flight_requests.is_empty() && self.waiting_for_room.is_empty();
         let timeouts = [
             self.timers.first().map(|&(due, _)| due),
-            self.waiting_for_room.front().map(|&(due, _)| due),
-            (!self.in_flight_requests.is_empty()).then_some(self.review_at),
+            (!is_idle).then_some(self.review_at),
             self.network.poll_timeout(),
             self.metrics.poll_timeout(),
         ];
@@ -165,9 +177,8 @@ impl Worker {
             for id in self.network.rate_limited() {
                 (self.in_flight_requests.entry(id)).and_modify(|it| it.start.admitted_at = now);
             }
-            let waiting = self.waiting_for_room.iter().map(|(_, in_flight)| in_flight);
-            let unfinished = (self.in_flight_requests.values().chain(waiting)).map(|it| &it.start);
-            self.metrics.publish(self.network.counters(), unfinished);
+            let unfinished = (self.in_flight_requests.values()).chain(&self.waiting_for_room);
+            (self.metrics).publish(self.network.counters(), unfinished.map(|it| &it.start));
         }
     }
 
@@ -189,13 +200,52 @@ impl Worker {
             }
             self.activate(token);
         }
-        while let Some((_, write)) = self.waiting_for_room.pop_front_if(|(due, _)| *due <= now) {
-            self.start([write]);
-        }
         if self.review_at <= now {
             self.review_at = now + ROOM_RETRY_INTERVAL;
             self.withdraw_unwanted_writes(now);
+            self.retry_writes(now);
         }
+    }
+
+    fn retry_writes(&mut self, now: Instant) {
+        let mut overdue = BTreeSet::new();
+        for write in std::mem::take(&mut self.waiting_for_room) {
+            if self.is_unwanted(&write) {
+                self.finish(write, Err(Error::Full), now);
+            } else if !self.is_overdue(&write, now) {
+                self.start([write]);
+            } else if self.retry_overdue_at <= now {
+                overdue.insert(write.session);
+                self.start([write]);
+            } else {
+                self.waiting_for_room.push(write);
+            }
+        }
+        if overdue.is_empty() {
+            return;
+        }
+
+        self.retry_overdue_at = now + OVERDUE_RETRY_INTERVAL;
+        if self.warn_of_overdue_at <= now {
+            self.warn_of_overdue_at = now + OVERDUE_WARNING_INTERVAL;
+            let attachments =
+                (overdue.iter()).filter_map(|it| self.sessions[it].session.attachment());
+            for name in BTreeSet::from_iter(attachments.map(|it| it.name())) {
+                tracing::warn!(
+                    volume = name,
+                    "writes to the shared volume {name} wait for room: {}",
+                    Error::Full
+                );
+            }
+        }
+    }
+
+    fn is_unwanted(&self, write: &InFlightRequest) -> bool {
+        (self.sessions[&write.session].session).gives_up(&write.ticket)
+    }
+
+    fn is_overdue(&self, write: &InFlightRequest, now: Instant) -> bool {
+        (write.start.refused_at).is_some_and(|it| now - it >= self.context.wait_for_room)
     }
 
     /// A write is not refused while the manager wins space back for it, which can take minutes. The next
@@ -204,10 +254,7 @@ impl Worker {
         let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
         for write in self.in_flight_requests.values() {
             if write.start.started_at + patience <= now {
-                write
-                    .ticket
-                    .progress
-                    .withdraw(|| write.ticket.is_unwanted());
+                write.ticket.progress.withdraw(|| self.is_unwanted(write));
             }
         }
     }
@@ -296,7 +343,6 @@ impl Worker {
                     session: token,
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
-                    refused_at: None,
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -344,12 +390,15 @@ impl Worker {
         result: Result<Reply, Error>,
         now: Instant,
     ) {
-        if matches!(result, Err(Error::Full))
-            && now - *in_flight.refused_at.get_or_insert(now) < self.context.wait_for_room
-            && !in_flight.ticket.is_unwanted()
-            && !in_flight.ticket.progress.is_in_doubt()
-        {
-            return (self.waiting_for_room).push_back((now + ROOM_RETRY_INTERVAL, in_flight));
+        if matches!(result, Err(Error::Full)) {
+            in_flight.start.refused_at.get_or_insert(now);
+            let is_sharer = self.sessions[&in_flight.session].session.is_sharer();
+            if (is_sharer || !self.is_overdue(&in_flight, now))
+                && !self.is_unwanted(&in_flight)
+                && !in_flight.ticket.progress.is_in_doubt()
+            {
+                return self.waiting_for_room.push(in_flight);
+            }
         }
 
         self.metrics.record(&in_flight.start, &result, now);

@@ -141,6 +141,15 @@ impl Handle {
         })
     }
 
+    /// The outcome of a request that is empty or out of range, provided that the role allows its kind.
+    pub fn at_once(&self, request: &Request) -> Option<Result<Reply, Error>> {
+        let credentials = self.credentials();
+        request.at_once(match self.state.role.get() {
+            Role::Snapshot(id) => credentials.volume.snapshot(id)?.size_bytes,
+            _ => credentials.volume.size_bytes,
+        })
+    }
+
     /// Takes credentials that have come without a petition.
     pub fn update(&self, credentials: Credentials) {
         self.state.session().update(credentials);

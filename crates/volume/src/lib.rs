@@ -22,7 +22,6 @@ mod close;
 mod commit;
 mod counters;
 mod edges;
-mod effect;
 mod entry;
 mod extents;
 mod flatten;
@@ -53,7 +52,6 @@ mod writer;
 
 pub use close::settle;
 pub use counters::Counters;
-pub use effect::Effect;
 pub use entry::{Body, History, Payload, Placed};
 pub use garbage::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,

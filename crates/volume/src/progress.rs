@@ -3,14 +3,13 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use stonework_log::Tops;
 use stonework_task::first;
 
-use crate::{Effect, Error, Request};
+use crate::{Error, Request};
 
 /// The bytes of one request that have taken effect. Clones share them.
 ///
@@ -21,20 +20,16 @@ pub struct Progress(Rc<RefCell<State>>);
 #[derive(Default)]
 struct State {
     done: Tops<()>,
-    repeated: Vec<(Range<u64>, Arc<Effect>)>,
     is_in_doubt: bool,
+    was_tried: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
 }
 
 impl Progress {
-    /// For a request that may repeat earlier ones, which have had these effects on these of its bytes.
-    pub fn repeating(repeated: Vec<(Range<u64>, Arc<Effect>)>) -> Self {
-        let state = State {
-            repeated,
-            ..State::default()
-        };
-        Self(Rc::new(state.into()))
+    /// Notes that an attempt begins, and says whether it is the first.
+    pub fn begin_attempt(&self) -> bool {
+        !std::mem::replace(&mut self.0.borrow_mut().was_tried, true)
     }
 
     /// Whether further bytes may have taken effect, so that the request must not be tried again.
@@ -42,18 +37,9 @@ impl Progress {
         self.0.borrow().is_in_doubt && !stonework_mutant::mutant!(retries_in_doubt)
     }
 
-    /// The bytes of the request that have taken effect, or may have.
-    pub fn effects_of(&self, request: &Request) -> Vec<Range<u64>> {
-        if self.is_in_doubt() {
-            return vec![request.bytes()];
-        }
-        let done = &self.0.borrow().done;
-        done.runs(request.bytes()).map(|(run, ())| run).collect()
-    }
-
-    /// Gives those to the first attempt.
-    pub fn take_repeated(&self) -> Vec<(Range<u64>, Arc<Effect>)> {
-        std::mem::take(&mut self.0.borrow_mut().repeated)
+    /// Whether a request that has been refused has certainly changed nothing.
+    pub fn has_had_no_effect(&self) -> bool {
+        !self.is_in_doubt() && self.0.borrow().done.runs(0..u64::MAX).next().is_none()
     }
 
     /// The requests that would finish this one, if a part of it has taken effect.

@@ -113,3 +113,47 @@ fn a_session_that_winds_down_does_not_block_a_client_that_sends_before_it_reads(
     assert!(guest.session.is_connected() && guest.has_output());
     guest.assert_hung_up_on();
 }
+
+#[test]
+fn a_sharer_whose_write_cannot_wait_for_room_is_hung_up_on_and_its_copy_is_refused() {
+    let gateway = gateway(Path::Direct);
+    let mut guest = gateway.connect();
+    let write = guest.write(0);
+    guest.finish(write, Err(Error::Full));
+    guest.assert_hung_up_on();
+    assert!(gateway.connect().write(0).is_empty(), "{TWICE}");
+}
+
+#[test]
+fn a_write_that_waited_for_room_at_a_clean_stop_is_made_later_unless_it_had_begun() {
+    for done_bytes in [0, 512] {
+        let gateway = gateway(Path::Proxied);
+        let send = |guest: &mut Guest| guest.request(CMD_WRITE, 0, 1024, &[7; 1024]);
+        let mut guest = gateway.connect();
+        let write = send(&mut guest);
+        write[0].ticket.progress.note(0..done_bytes, []);
+
+        guest.session.wind_down();
+        assert!(guest.session.gives_up(&write[0].ticket));
+        guest.finish(write, Err(Error::Full));
+        guest.assert_hung_up_on();
+        assert_eq!(send(&mut gateway.connect()).is_empty(), done_bytes > 0);
+    }
+}
+
+#[test]
+fn a_sharers_write_is_unwanted_once_its_host_is_silent_though_nobody_waits() {
+    let gateways = [(); 2].map(|()| gateway(Path::Proxied));
+    let [mut live, mut dead] = (gateways.each_ref()).map(|it| it.connect_by_tcp(1 << 16));
+    let (wanted, unwanted) = (live.write(0), dead.write(0));
+    let drop_all = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    dead.client.attach_filter(&[drop_all]).unwrap();
+
+    repeat_until("the dead host's write is unwanted", || {
+        std::thread::sleep(Duration::from_millis(100));
+        live.turn();
+        dead.turn();
+        assert!(!wanted[0].ticket.is_unwanted());
+        unwanted[0].ticket.is_unwanted()
+    });
+}

@@ -8,6 +8,7 @@ use stonework_control::{Health, ServerView, Status};
 use stonework_dev::Shape;
 
 use crate::harness::{Disk, MIB, Region, Run, TestCluster, connect, eventually, export_name, tool};
+use crate::seeing::{scrape, sum};
 
 /// Its gateway refuses at once, so that no wait can hide a refusal.
 fn cluster_with_disks(capacities_mib: &[u64]) -> TestCluster {
@@ -161,6 +162,9 @@ fn a_sharers_write_that_waits_for_room_does_not_repeat_what_it_has_written() {
     let lines = format!("store.capacity_bytes = {}", 48 * MIB);
     let cluster = TestCluster::with_servers_configured(shape, &lines);
     cluster.restart_gateway_with("wait_for_room_seconds = 0");
+    cluster
+        .command("volume attach vol0 --node gateway-0 --force")
+        .succeeds();
     cluster.command("volume create both --size 1G").succeeds();
     let [mut impatient, mut patient] = [0, 1].map(|gateway| {
         let words = format!("volume attach both --mode shared --node gateway-{gateway}");
@@ -180,14 +184,17 @@ fn a_sharers_write_that_waits_for_room_does_not_repeat_what_it_has_written() {
     let writer = std::thread::spawn(move || patient.write(0, &vec![1; 32 * MIB as usize]));
     eventually("the write has begun", || first_block() == [1; 4096]);
     impatient.write(0, &[2; 4096]).unwrap();
-    let mut offsets = (64 * MIB..).step_by(MIB as usize);
-    while is_accepted(impatient.write(offsets.next().unwrap(), &vec![3; MIB as usize])) {}
+    eventually("the write waits for room", || {
+        sum(
+            &scrape(&cluster.gateways()[1]),
+            "gateway_writes_waiting_for_room",
+        ) > 0.0
+    });
 
     cluster.command("volume delete vol0 --force").succeeds();
-    if is_accepted(writer.join().unwrap()) {
-        let rest = impatient.read(4096, 32 * MIB as u32 - 4096).unwrap();
-        assert!(rest.iter().all(|&byte| byte == 1));
-    }
+    writer.join().unwrap().unwrap();
+    let rest = impatient.read(4096, 32 * MIB as u32 - 4096).unwrap();
+    assert!(rest.iter().all(|&byte| byte == 1));
     assert!(impatient.read(0, 4096).unwrap() == [2; 4096]);
 }
 

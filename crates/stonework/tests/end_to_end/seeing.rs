@@ -29,12 +29,12 @@ fn status_of(words: &str) -> String {
         .succeeds()
 }
 
-fn scrape(node: &Node) -> String {
+pub fn scrape(node: &Node) -> String {
     curl(&format!("http://{}/metrics", node.metrics)).succeeds()
 }
 
 /// The sum of the series that begin with `start`.
-fn sum(metrics: &str, start: &str) -> f64 {
+pub fn sum(metrics: &str, start: &str) -> f64 {
     let series = metrics.lines().filter(|line| {
         line.strip_prefix("stonework_")
             .is_some_and(|it| it.starts_with(start))

@@ -23,6 +23,8 @@ def main():
         assert not guest.reply()[0]
         if "control" not in sys.argv:
             c.sh("volume", "detach", "v", "--node", "g1")
+        # Only an exclusive guest is told that the disks are full.
+        guest = Nbd(c.attach("v", 0, "--force"))
         for size in (M, 64 << 10, 4096):
             while not guest.write(end, b"f" * size):
                 end += size

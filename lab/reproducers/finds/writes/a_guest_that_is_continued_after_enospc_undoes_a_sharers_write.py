@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """A guest has two runs of 20 adjacent writes in flight, which QEMU merges into two. Both run out of space halfway.
 
-While QEMU is stopped, another sharer reads X at the start of each run, and writes Y there. Y must stay (P78).
-When it is continued, QEMU merges 32 requests at a time, so one run comes again in two parts. There is no fault.
-The control has runs of 16, which come again as they were.
+Meanwhile another sharer reads X at the start of each run, and writes Y there. Y must stay (P78).
+After ENOSPC, QEMU would merge 32 requests at a time, so one run would come again in two parts. There is no fault.
+The control has runs of 16, which would come again as they were.
 """
 
-from rig import M, Nbd, say
+from rig import M, Nbd
 from writes_kit import IS_CONTROL, Guest, main, sharers_beside_a_hog, small_cluster
 
 X, Y = b"X" * 4096, b"Y" * 4096
@@ -25,12 +25,12 @@ def case() -> str | None:
             guest.write(range(start, start + RUN, LENGTH), LENGTH)
             assert not guest.is_stopped()
         c.resume("g0")
-        c.wait(guest.is_stopped)
+        guest.run_out_of_room(c)
 
         for start in STARTS:
             assert other.read(start, 4096) == X and other.write(start, Y) == 0
         c.sh("volume", "delete", "hog", "--force")
-        say("the guest's writes have ended with", list(guest.carry_on(c)))
+        assert not any(guest.carry_on(c)), "the guest has got an error"
         undone = [start for start in STARTS if other.read(start, 4096) != Y]
         return f"a write took effect twice, over the acknowledged one at {undone}" if undone else None
 

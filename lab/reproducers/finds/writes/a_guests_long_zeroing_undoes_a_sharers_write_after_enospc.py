@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest zeroes 64 MiB in one request, as `blkdiscard -z` does. QEMU sends two of 32 MiB, and stops at the second's ENOSPC.
+"""A guest zeroes 64 MiB in one request, as `blkdiscard -z` does. QEMU sends two of 32 MiB, and would repeat both after the second's ENOSPC.
 
 Another sharer reads zeros in the first block, and writes Y there. The guest is continued, and Y must stay (P78).
 There is no fault. In the control, the guest zeroes only the first 32 MiB, which have room.
@@ -8,7 +8,7 @@ There is no fault. In the control, the guest zeroes only the first 32 MiB, which
 import struct
 
 from rig import Cluster, M, Nbd
-from writes_kit import IS_CONTROL, Guest, main
+from writes_kit import IS_CONTROL, Guest, main, waits_for_room
 
 VIRTIO_WRITE_ZEROES, Y = 13, b"Y" * 4096
 LENGTH = 32 * M if IS_CONTROL else 64 * M
@@ -25,12 +25,12 @@ def case() -> str | None:
 
         guest.poke(Guest.DATA, segment := struct.pack("<QII", 0, LENGTH // 512, 0))
         guest.write([0], len(segment), VIRTIO_WRITE_ZEROES)
-        c.wait(guest.is_at_rest, 120)
+        c.wait(lambda: guest.is_at_rest() or waits_for_room(c), 120)
         assert other.read(0, 4096) == bytes(4096)
         assert other.write(0, Y) == 0
 
         guest.ask("cont")
-        c.wait(guest.is_at_rest, 120)
+        c.wait(lambda: guest.is_at_rest() or waits_for_room(c), 120)
         return "zeros took effect twice, over an acknowledged write" if other.read(0, 4096) != Y else None
 
 

@@ -1,13 +1,20 @@
 #!/usr/bin/env python3
-"""`qemu-io` runs out of space halfway on a shared volume, and quits. Another sharer trims what it left, and room is made.
+"""A client runs out of space halfway on a shared volume, and quits. Another sharer trims what it left, and room is made.
 
-Each later `qemu-io` reads a block there, and then writes it. GUESTS.md allows EIO only "until the client has read or
-trimmed that place" (P22). There is no fault. In the control, the first sharer makes the trim.
+Each later `qemu-io` reads a block there, and then writes it. That must succeed (P22).
+There is no fault. In the control, the first sharer makes the trim.
 """
 
 import subprocess
 
-from writes_kit import IS_CONTROL, main, sharers_beside_a_hog, small_cluster
+from rig import WRITE, M, Nbd
+from writes_kit import (
+    IS_CONTROL,
+    leave_for_lack_of_room,
+    main,
+    sharers_beside_a_hog,
+    small_cluster,
+)
 
 
 def qemu_io(uri: str, *commands: str) -> str:
@@ -19,7 +26,7 @@ def case() -> str | None:
     with small_cluster() as c:
         uri, others_uri = sharers_beside_a_hog(c)
         c.wait(lambda: not qemu_io(others_uri, "write -q -P 9 0 1M"))
-        assert "No space" in qemu_io(uri, "write -q -P 1 0 20M")
+        leave_for_lack_of_room(c, uri, Nbd.head(WRITE, 0, 20 * M) + b"\1" * (20 * M))
         c.sh("volume", "delete", "hog", "--force")
         c.wait(lambda: not qemu_io(uri if IS_CONTROL else others_uri, "discard -q 0 20M"))
         outcomes = [qemu_io(uri, "read -q 0 4k", f"write -q -P {pattern} 0 4k") for pattern in (2, 3, 4)]

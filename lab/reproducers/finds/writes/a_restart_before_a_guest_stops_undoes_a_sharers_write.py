@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""A guest's write gets ENOSPC halfway. QEMU flushes only once its other writes have ended, which a rate limit delays.
+"""A guest's write runs out of room halfway. After ENOSPC, QEMU would flush only once its other writes have ended, which a rate limit delays.
 
 The gateway is restarted cleanly meanwhile. Another sharer reads X and writes Y. The guest is continued, and Y must
-stay (P78). In the control, the restart comes once QEMU has stopped.
+stay (P78). The control leaves the restart out.
 """
+
+import select
 
 from rig import M, Nbd, say
 from writes_kit import (
@@ -13,10 +15,16 @@ from writes_kit import (
     restart_cleanly,
     sharers_beside_a_hog,
     small_cluster,
+    waits_for_room,
 )
 
 X, Y = b"X" * 4096, b"Y" * 4096
 ELSEWHERE = 64 * M
+
+
+def has_told_enospc(guest: Guest) -> bool:
+    """The monitor has an event then, and answers nothing until QEMU has stopped."""
+    return bool(select.select([guest.monitor_socket], [], [], 0)[0])
 
 
 def case() -> str | None:
@@ -31,11 +39,9 @@ def case() -> str | None:
         guest.write([0], 20 * M)
         guest.write(range(ELSEWHERE, ELSEWHERE + 20 * 8192, 8192), 4096)
         c.resume("g0")
-        assert any('"nospace": true' in event for event in guest.monitor)
-        if IS_CONTROL:
-            c.wait(guest.is_stopped)
-        restart_cleanly(c, "g0")
-        c.wait(guest.is_stopped)
+        c.wait(lambda: waits_for_room(c) or has_told_enospc(guest))
+        if not IS_CONTROL:
+            restart_cleanly(c, "g0")
 
         c.sh("volume", "delete", "hog", "--force")
         assert other.read(0, 4096) == X

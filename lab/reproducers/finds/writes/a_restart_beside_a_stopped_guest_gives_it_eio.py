@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A sharer's QEMU has stopped at ENOSPC. Its idle gateway is restarted cleanly, room is made, and the guest is continued.
+"""A sharer's write has run out of room halfway. Its gateway is restarted cleanly, and room is made.
 
 Nobody else has written, so the write must succeed (P30). The control leaves the restart out.
 """
@@ -19,11 +19,11 @@ def case() -> str | None:
     with small_cluster() as c:
         guest = Guest(c, sharers_beside_a_hog(c)[0])
         guest.write([0], 24 * M)
-        c.wait(guest.is_stopped)
+        guest.run_out_of_room(c)
         if not IS_CONTROL:
             restart_cleanly(c, "g0")
         c.sh("volume", "delete", "hog", "--force")
-        return "the guest got an I/O error for an idle gateway's clean restart" if any(guest.carry_on(c)) else None
+        return "the guest got an I/O error for its gateway's clean restart" if any(guest.carry_on(c)) else None
 
 
 main(case)

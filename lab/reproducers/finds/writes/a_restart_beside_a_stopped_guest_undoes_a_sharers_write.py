@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A guest has two adjacent writes in flight. The first runs out of space halfway, and QEMU stops.
+"""A guest has two adjacent writes in flight. The first runs out of space halfway.
 
-Another sharer reads X in the first block, and writes Y there. The idle gateway is restarted cleanly, room is made, and the
-guest is continued. QEMU now merges the two writes. Y must stay (P78). The control leaves the restart out.
+Another sharer reads X in the first block, and writes Y there. The gateway is restarted cleanly, room is made, and the
+guest is continued. After ENOSPC, QEMU would now merge the two writes. Y must stay (P78). The control leaves the restart out.
 """
 
 from rig import M, Nbd, say
@@ -29,7 +29,7 @@ def case() -> str | None:
             guest.write([start], LENGTH)
             assert not guest.is_stopped()
         c.resume("g0")
-        c.wait(guest.is_stopped)
+        guest.run_out_of_room(c)
 
         assert other.read(0, 4096) == X and other.write(0, Y) == 0
         if not IS_CONTROL:

@@ -4,21 +4,22 @@
 The control leaves the flush out.
 """
 
-from rig import M, Nbd
+from rig import WRITE, M, Nbd
 from writes_kit import (
     IS_CONTROL,
-    expect_enospc,
     flush,
     main,
     sharers_beside_a_hog,
     small_cluster,
+    waits_for_room,
 )
 
 
 def case() -> str | None:
     with small_cluster() as c:
         guest = Nbd(sharers_beside_a_hog(c)[0], timeout=200)
-        expect_enospc(guest.write(0, b"X" * (24 * M)))
+        guest.s.sendall(Nbd.head(WRITE, 0, 24 * M, 1) + b"X" * (24 * M))
+        c.wait(lambda: waits_for_room(c))
         outcomes = []
         for _ in range(3):
             if not IS_CONTROL:

@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
-"""A sharer's preallocation (zeros with NO_HOLE) runs out of space halfway. The client flushes, and discards the range.
+"""A sharer's preallocation (zeros with NO_HOLE) runs out of space halfway. The client leaves, and the next discards the range.
 
 The trim must give the space back (P37). The control leaves the flush out.
 """
 
-import time
+import struct
 
-from rig import M, Nbd
+from rig import ZERO, M, Nbd
 from writes_kit import (
     IS_CONTROL,
-    expect_enospc,
+    NO_HOLE,
     flush,
+    leave_for_lack_of_room,
     main,
-    preallocate,
     sharers_beside_a_hog,
     small_cluster,
 )
@@ -22,16 +22,17 @@ PATIENCE_SECONDS = 30
 
 def case() -> str | None:
     with small_cluster() as c:
-        guest = Nbd(sharers_beside_a_hog(c)[0], timeout=200)
-        expect_enospc(preallocate(guest, 0, 32 * M))
+        uri = sharers_beside_a_hog(c)[0]
+        leave_for_lack_of_room(c, uri, struct.pack(">IHHQQI", 0x25609513, NO_HOLE, ZERO, 0, 0, 32 * M))
+        guest = Nbd(uri, timeout=200)
         if not IS_CONTROL:
             flush(guest)
         assert guest.trim(0, 32 * M) == 0
-        end = time.monotonic() + PATIENCE_SECONDS
-        while outcome := guest.write(64 * M, b"n" * (2 * M)):
-            if time.monotonic() > end:
-                return f"the trim has succeeded, but a write to the emptied volume still ends with {outcome}"
-            time.sleep(1)
+        guest.s.settimeout(PATIENCE_SECONDS)
+        try:
+            assert guest.write(64 * M, b"n" * (2 * M)) == 0
+        except TimeoutError:
+            return "the trim has succeeded, but a write to the emptied volume still waits for room"
         return None
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest on LUKS writes 20 MiB in one request. QEMU sends it in pieces of 1 MiB, and stops at a late piece's ENOSPC.
+"""A guest on LUKS writes 20 MiB in one request. QEMU sends it in pieces of 1 MiB, and would repeat them all after a late one's ENOSPC.
 
 Another sharer reads X in the first block, and writes Y there. The guest is continued, and Y must stay (P78).
 There is no fault. The control has no LUKS.
@@ -8,7 +8,7 @@ There is no fault. The control has no LUKS.
 import subprocess
 from unittest.mock import patch
 
-from rig import M, say
+from rig import M
 from writes_kit import IS_CONTROL, Guest, main, sharers_beside_a_hog, small_cluster
 
 SECRET = ["--object", "secret,id=key,data=secret"]
@@ -40,12 +40,12 @@ def case() -> str | None:
         with patch("subprocess.Popen", QemuWithFormat):
             guest = Guest(c, uri)
         guest.write([0], 20 * M)
-        c.wait(guest.is_stopped)
+        guest.run_out_of_room(c)
 
         c.sh("volume", "delete", "hog", "--force")
         assert succeeds(others_uri, f"read -q -P {ord('X')} 0 4k")
         c.wait(lambda: succeeds(others_uri, f"write -q -P {ord('Y')} 0 4k"))
-        say("the guest's write has ended with", list(guest.carry_on(c)))
+        assert not any(guest.carry_on(c)), "the guest has got an error"
         return None if succeeds(others_uri, f"read -q -P {ord('Y')} 0 4k") else "a write took effect twice, over an acknowledged one"
 
 

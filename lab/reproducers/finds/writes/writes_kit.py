@@ -10,10 +10,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 from outcome import playing
-from rig import FLUSH, ZERO, Cluster, M, Nbd
+from rig import FLUSH, Cluster, M, Nbd
 
 IS_CONTROL = "control" in sys.argv
-NO_HOLE = 2
+NO_HOLE = DISCONNECT = 2
 
 
 def main(case: Callable[[], str | None]) -> None:
@@ -47,13 +47,18 @@ def flush(disk: Nbd) -> None:
     assert disk.reply()[0] == 0
 
 
-def preallocate(disk: Nbd, offset: int, length: int) -> int:
-    disk.s.sendall(struct.pack(">IHHQQI", 0x25609513, NO_HOLE, ZERO, 0, offset, length))
-    return disk.reply()[0]
+def waits_for_room(c: Cluster) -> bool:
+    return "wait for room" in c.log("g0")
 
 
-def expect_enospc(outcome: int) -> None:
-    assert outcome == errno.ENOSPC, f"the write has ended with {outcome}, and not with ENOSPC"
+def leave_for_lack_of_room(c: Cluster, uri: str, request: bytes) -> None:
+    """Once the request waits for room, its client flushes and leaves. Only such a sharer is told ENOSPC, since it repeats nothing."""
+    disk = Nbd(uri, timeout=200)
+    disk.s.sendall(request)
+    c.wait(lambda: waits_for_room(c))
+    disk.s.sendall(Nbd.head(FLUSH, 0, 0, 1) + Nbd.head(DISCONNECT, 0, 0))
+    disk.s.shutdown(socket.SHUT_WR)
+    assert sorted([disk.reply(), disk.reply()]) == [(0, 1), (errno.ENOSPC, 0)]
 
 
 class Guest:
@@ -73,6 +78,7 @@ class Guest:
         qtest.settimeout(120)
         monitor.settimeout(120)
         self.qtest, self.monitor, self.requests = qtest.makefile("rw"), monitor.makefile("rw"), 0
+        self.monitor_socket = monitor
         self.ask("qmp_capabilities")
         for register, value in ((0x10, self.PORTS), (4, 5)):
             self.drive(f"outl 0xcf8 {1 << 31 | 4 << 11 | register}")
@@ -118,6 +124,9 @@ class Guest:
 
     def is_at_rest(self) -> bool:
         return self.is_stopped() or self.PENDING not in self.outcomes()
+
+    def run_out_of_room(self, c: Cluster) -> None:
+        c.wait(lambda: self.is_stopped() or waits_for_room(c))
 
     def carry_on(self, c: Cluster) -> bytes:
         """Continues the guest until all its writes have ended."""
