@@ -6,10 +6,11 @@ use std::rc::Rc;
 
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
-use rustc_hash::FxBuildHasher;
-use stonework_map::{Line, SegmentId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use stonework_map::{Line, Mark, SegmentId, Volume, VolumeId};
 
 use crate::census::Census;
+use crate::cleaner::Bookmark;
 use crate::page::{Page, Pointer};
 
 /// What the cache's own tables take for an item, with their unused room.
@@ -61,18 +62,31 @@ impl Weighter<Key, Item> for ByMemory {
     }
 }
 
+/// A census, and the commit that was prepared with it. The census has left out what that commit changes, so
+/// it is wrong if the commit has failed, and also once anybody else has made one.
+struct KeptCensus {
+    volume: VolumeId,
+    mark: Mark,
+    root: Vec<u8>,
+    census: Census,
+    bytes: usize,
+}
+
 struct State {
     budget_bytes: usize,
     /// The cache resists scans, so a census does not evict the guests' pages.
     items: Cache<Key, Item, ByMemory, FxBuildHasher>,
-    /// Each with its bytes, the least recently used first. They take at most half of the budget.
-    censuses: VecDeque<(Lineage, Census, usize)>,
+    /// The least recently used first. They take at most half of the budget. They outlast an
+    /// [`Index`](crate::Index), since each close of a shared volume has a new one, and makes one commit.
+    censuses: VecDeque<KeptCensus>,
+    /// Only a volume that is too large for one commit's census has one.
+    bookmarks: FxHashMap<VolumeId, Bookmark>,
     last_lineage: u64,
 }
 
 impl State {
     fn census_bytes(&self) -> usize {
-        self.censuses.iter().map(|(_, _, bytes)| bytes).sum()
+        self.censuses.iter().map(|kept| kept.bytes).sum()
     }
 
     fn resize(&mut self) {
@@ -93,6 +107,7 @@ impl PageCache {
             budget_bytes: bytes,
             items: Cache::with(bytes as u64, ByMemory, FxBuildHasher, lifecycle),
             censuses: VecDeque::new(),
+            bookmarks: FxHashMap::default(),
             last_lineage: 0,
         })))
     }
@@ -147,19 +162,38 @@ impl PageCache {
         items.remove(&Key::Line(lineage, segment));
     }
 
-    pub(crate) fn take_census(&self, lineage: Lineage) -> Option<Census> {
-        let state = &mut *self.0.borrow_mut();
-        let position = (state.censuses.iter()).position(|(owner, ..)| *owner == lineage)?;
-        let (_, census, _) = state.censuses.remove(position)?;
-        state.resize();
-        Some(census)
+    pub(crate) fn bookmark(&self, volume: VolumeId) -> Bookmark {
+        let bookmarks = &self.0.borrow().bookmarks;
+        bookmarks.get(&volume).copied().unwrap_or_default()
     }
 
-    /// Keeps a census until the volume's next commit, unless others need the room.
-    pub(crate) fn keep_census(&self, lineage: Lineage, census: Census) {
+    pub(crate) fn keep_bookmark(&self, volume: VolumeId, bookmark: Bookmark) {
+        let bookmarks = &mut self.0.borrow_mut().bookmarks;
+        match bookmark.is_under_way() {
+            true => bookmarks.insert(volume, bookmark),
+            false => bookmarks.remove(&volume),
+        };
+    }
+
+    /// Removes the volume's census, and returns it if it was kept for the volume's last commit.
+    pub(crate) fn take_census(&self, volume: &Volume) -> Option<Census> {
         let state = &mut *self.0.borrow_mut();
-        let bytes = census.memory_bytes();
-        state.censuses.push_back((lineage, census, bytes));
+        let position = (state.censuses.iter()).position(|kept| kept.volume == volume.id)?;
+        let kept = state.censuses.remove(position)?;
+        state.resize();
+        ((kept.mark, &kept.root) == (volume.view.mark, &volume.view.root)).then_some(kept.census)
+    }
+
+    /// Keeps a census for the commit that follows the one with this mark and root, unless others need the room.
+    pub(crate) fn keep_census(&self, volume: VolumeId, mark: Mark, root: Vec<u8>, census: Census) {
+        let state = &mut *self.0.borrow_mut();
+        state.censuses.push_back(KeptCensus {
+            bytes: census.memory_bytes() + root.len(),
+            volume,
+            mark,
+            root,
+            census,
+        });
         while state.censuses.len() > 1 && state.census_bytes() > state.budget_bytes / 2 {
             state.censuses.pop_front();
         }

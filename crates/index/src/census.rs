@@ -13,6 +13,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stonework_map::{BLOCK_BYTES, Mark, Parts, SegmentId, Shape};
+use stonework_task::Time;
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, gaps, split_by_part};
@@ -122,6 +123,13 @@ pub(crate) struct Goal<'a> {
     pub lost: &'a [SegmentId],
 }
 
+/// How far the walks may go in one commit.
+pub(crate) struct Allowance {
+    /// About so many extents.
+    pub steps: u64,
+    pub until: Time,
+}
+
 /// A segment of the window.
 struct Entry {
     shape: Shape,
@@ -216,25 +224,26 @@ impl Survey {
             + victims.map(Victim::memory_bytes).sum::<usize>()
     }
 
-    /// Walks on for about so many extents, and leaves out the blocks that this commit changes. Once both
+    /// Walks on as far as it is allowed, and leaves out the blocks that this commit changes. Once both
     /// walks are finished, it returns at least the number of live blocks.
     pub async fn advance(
         &mut self,
         tree: &Rc<Tree>,
         changes: &[Extent],
         goal: Goal<'_>,
-        mut steps: u64,
+        mut allowance: Allowance,
         census: &mut Census,
     ) -> Option<u64> {
         let written = changes.iter().filter(|extent| extent.source().is_some());
         self.live_blocks += written.map(Extent::len).sum::<u64>();
 
         if self.victims.is_none() {
-            self.walk(tree, changes, &mut steps, Self::count).await?;
+            self.walk(tree, changes, &mut allowance, Self::count)
+                .await?;
             self.choose(tree, goal, census);
         }
         if (self.victims.as_ref()).is_some_and(|victims| !victims.is_empty()) {
-            self.walk(tree, changes, &mut steps, Self::note).await?;
+            self.walk(tree, changes, &mut allowance, Self::note).await?;
         }
 
         let victims = self.victims.take().into_iter().flatten();
@@ -249,12 +258,12 @@ impl Survey {
         Some(self.live_blocks)
     }
 
-    /// `None` if the steps are used up first.
+    /// `None` if the allowance is used up first.
     async fn walk(
         &mut self,
         tree: &Rc<Tree>,
         changes: &[Extent],
-        steps: &mut u64,
+        Allowance { steps, until }: &mut Allowance,
         take: impl Fn(&mut Self, Sight),
     ) -> Option<()> {
         let end = match tree.root.stamps {
@@ -264,7 +273,7 @@ impl Survey {
         let ranges = gaps(changes, self.position..end);
         let mut walk = Walk::new(tree, &ranges, Priority::Background);
         while !walk.is_finished() {
-            if *steps == 0 || tree.backend.is_awaited() {
+            if *steps == 0 || tree.context.now() >= *until || tree.backend.is_awaited() {
                 return None;
             }
             walk.advance(|sight| {

@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_map::{CatalogChange, Certified, Mark, Parts, SegmentId, Volume};
 use stonework_wire::Priority;
 
 use crate::Cleaning;
-use crate::census::{Census, ENTRY_BYTES, Goal, Renewal, Survey, Victim};
+use crate::census::{Allowance, Census, ENTRY_BYTES, Goal, Renewal, Survey, Victim};
 use crate::copy::{GENTLE, HASTY, copy, neighbours_together};
 use crate::extent::{Extent, gaps};
 use crate::tree::Tree;
@@ -23,6 +24,9 @@ const PARTS_PER_CHANGE: u64 = 16;
 /// A commit that must be quick takes a census only if it costs less than this, which is an index of
 /// about a MiB.
 const MAX_QUICK_COST: u64 = 4096;
+
+/// Nobody can read during a close, and the manager begins the steward's work anew if it takes minutes.
+const MAX_CLOSING_WALK: Duration = Duration::from_secs(20);
 
 /// A cleaning chooses among the emptiest victims that have so many times the blocks that it copies.
 const CHOICE_FACTOR: u64 = 4;
@@ -57,12 +61,24 @@ impl Limits {
     }
 }
 
-/// What a volume remembers even if its census is evicted.
-#[derive(Default)]
-pub(crate) struct Progress {
+/// How far a volume's census has come. It is remembered even if the census is evicted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Bookmark {
     /// The next census begins after this segment, if the last one did not reach the end.
     window_start: Option<SegmentId>,
     is_surveying: bool,
+}
+
+impl Bookmark {
+    pub fn is_under_way(self) -> bool {
+        self.is_surveying || self.window_start.is_some()
+    }
+}
+
+/// What one user of a volume remembers from one commit to the next, beside the census.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub bookmark: Bookmark,
     /// Whether there may be garbage that the census has not seen, since its first window began.
     is_outdated: bool,
     /// The number of commits in which each of these segments could not be read.
@@ -181,8 +197,7 @@ impl Cleaner<'_> {
 
         let is_short = self.cleaning.allowed_parts > 0
             && dropped.saturating_sub(taken_parts) < self.cleaning.wanted_parts;
-        let has_more = progress.is_surveying
-            || progress.window_start.is_some()
+        let has_more = progress.bookmark.is_under_way()
             || !census.dead.is_empty()
             || is_short && progress.is_outdated;
 
@@ -242,7 +257,7 @@ impl Cleaner<'_> {
         }
         if allowed_parts == 0 {
             let has_time = wanted_parts > 0 || cost <= MAX_QUICK_COST;
-            return has_time && (is_due || progress.window_start.is_some());
+            return has_time && (is_due || progress.bookmark.window_start.is_some());
         }
 
         let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
@@ -255,8 +270,11 @@ impl Cleaner<'_> {
 
     async fn survey(&self, census: &mut Census, progress: &mut Progress, cleaned: &mut Cleaned) {
         // A volume that needs space must get there even if others keep evicting its census.
-        let was_evicted = progress.is_surveying && census.survey.is_none();
-        let steps = if was_evicted && self.cleaning.allowed_parts > 0 {
+        let was_evicted = progress.bookmark.is_surveying && census.survey.is_none();
+        // A close has only one commit, after which the sharers' new blocks are refused if it has gained nothing.
+        let is_last_chance =
+            self.volume.log.is_fenced && self.cleaning.recount && census.data_victims.is_empty();
+        let steps = if was_evicted && self.cleaning.allowed_parts > 0 || is_last_chance {
             u64::MAX
         } else {
             self.limits.steps
@@ -265,13 +283,13 @@ impl Cleaner<'_> {
         let mut survey = match census.survey.take() {
             Some(survey) => survey,
             None if was_evicted || self.needs_census(census, progress) => {
-                cleaned.has_begun_census = progress.window_start.is_none();
+                cleaned.has_begun_census = progress.bookmark.window_start.is_none();
                 if self.renewed_blocks > 0 && cleaned.has_begun_census {
                     census.renewal.get_or_insert_default();
                 }
                 Survey::begin(
                     self.tree,
-                    progress.window_start,
+                    progress.bookmark.window_start,
                     self.limits.window_bytes,
                     self.pinned_through(),
                 )
@@ -295,13 +313,19 @@ impl Cleaner<'_> {
             pinned_through: self.pinned_through(),
             unpinned_parts: self.volume.unpinned_parts(),
         };
-        let walks = survey.advance(self.tree, self.changes, goal, steps, census);
+        let context = &self.tree.context;
+        let until = match self.volume.is_used_by(&context.manager_key()) {
+            true => context.now() + MAX_CLOSING_WALK,
+            false => Duration::MAX,
+        };
+        let allowance = Allowance { steps, until };
+        let walks = survey.advance(self.tree, self.changes, goal, allowance, census);
         cleaned.live_blocks = walks.await;
-        progress.is_surveying = cleaned.live_blocks.is_none();
-        if progress.is_surveying {
+        progress.bookmark.is_surveying = cleaned.live_blocks.is_none();
+        if progress.bookmark.is_surveying {
             census.survey = Some(survey);
         } else {
-            progress.window_start = survey.window_end();
+            progress.bookmark.window_start = survey.window_end();
             cleaned.unpinned_blocks = Some(survey.blocks_above(goal.pinned_through));
         }
     }

@@ -52,13 +52,6 @@ struct State {
     comparison: Mutex<Option<(PinId, Comparison)>>,
 }
 
-impl Drop for State {
-    fn drop(&mut self) {
-        let tree = self.tree.get_mut();
-        tree.cache.take_census(tree.lineage);
-    }
-}
-
 /// One process's index of one volume. Cheap to clone.
 ///
 /// It always shows the commit of the session's newest record. Its calls wait while servers are away,
@@ -224,11 +217,10 @@ impl Index {
             adds.extend(batch.copies.segments);
         }
 
-        // A census has left out what its commits changed, so it is wrong if one of them has failed.
-        let has_failed = self.0.pending.take().is_some();
-        let census = tree.cache.take_census(tree.lineage);
-        let mut census = census.filter(|_| !has_failed).unwrap_or_default();
+        self.0.pending.take();
+        let mut census = tree.cache.take_census(&volume).unwrap_or_default();
         let mut progress = self.0.progress.take();
+        progress.bookmark = tree.cache.bookmark(volume.id);
 
         let mut root = count_changes(tree.root, &extents, &volume);
         let cleaner = Cleaner {
@@ -278,8 +270,10 @@ impl Index {
         let has_more = cleaner.has_more(&drops, taken_parts, &census, &mut progress);
 
         if !census.is_empty() {
-            tree.cache.keep_census(tree.lineage, census);
+            tree.cache
+                .keep_census(volume.id, mark, root.encode(), census);
         }
+        tree.cache.keep_bookmark(volume.id, progress.bookmark);
         self.0.progress.set(progress);
         self.0.pending.replace(Some(Pending {
             mark,

@@ -75,7 +75,6 @@ impl Tree {
 
     /// The tree of a later commit, which shares nothing with this one.
     pub fn stranger(&self, record: Verified<Volume>) -> Self {
-        self.cache.take_census(self.lineage);
         let (backend, cache) = (self.backend.clone(), self.cache.clone());
         Self::new(self.context.clone(), backend, cache, record, None)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_map::Code;
+use stonework_map::{Code, VolumeId};
 
 use super::lookups::seeds;
 use super::rig::{Edit, Rig, Setup, random_limits};
@@ -127,23 +127,56 @@ fn one_census_serves_several_commits() {
     rig.check();
 }
 
-#[test]
-fn a_large_census_takes_many_commits_and_windows() {
+/// Too large for the steps of one commit, and for one window.
+fn aged_and_large() -> Rig {
     let limits = Limits {
         steps: 5000,
         window_bytes: 2000,
         victim_bytes: 20_000,
         dead_segments: 2,
     };
-    let mut rig = aged(Setup {
+    aged(Setup {
         limits: Some(limits),
         ..Setup::of(1 << 15)
-    });
+    })
+}
+
+#[test]
+fn a_large_census_takes_many_commits_and_windows() {
+    let mut rig = aged_and_large();
     rig.clean(THOROUGH);
     assert!(rig.volume.view.commit > 100);
     assert!(is_compact(&rig));
     rig.check();
     rig.check_commits();
+}
+
+/// The closes of a shared volume are like that.
+#[test]
+fn a_large_volume_is_cleaned_though_each_commit_has_a_new_index() {
+    let mut rig = aged_and_large();
+    let has_ended = (0..5000).any(|_| {
+        rig.reopen();
+        !rig.commit(&[], THOROUGH) && is_compact(&rig)
+    });
+    assert!(has_ended);
+    rig.check();
+    rig.check_commits();
+}
+
+#[test]
+fn a_close_that_is_short_of_room_gains_some_however_large_the_index() {
+    let mut rig = aged_and_large();
+    rig.fence();
+    rig.restart();
+    let before = rig.servers.used_parts();
+    let cleaning = Cleaning {
+        recount: true,
+        ..THOROUGH
+    };
+    rig.commit(&[], cleaning);
+    assert!(rig.servers.used_parts() < before);
+    rig.check();
 }
 
 #[test]
@@ -152,12 +185,13 @@ fn volumes_that_evict_each_others_census_all_get_their_space() {
         steps: 100,
         ..Limits::new(0)
     };
-    let setup = Setup {
+    let setup = |id| Setup {
+        volume: VolumeId(id),
         limits: Some(limits),
         ..Setup::of(1 << 14)
     };
     let cache = PageCache::new(0);
-    let mut rigs = [1, 2].map(|seed| Rig::with_cache(setup, seed, cache.clone()));
+    let mut rigs = [1, 2].map(|seed| Rig::with_cache(setup(seed), seed, cache.clone()));
     for rig in &mut rigs {
         rig.commit(&[Edit::Write(0..1 << 14)], Cleaning::default());
         let edits = rig.scattered(1 << 13, 0..1 << 14);

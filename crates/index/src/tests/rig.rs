@@ -50,6 +50,7 @@ pub enum Edit {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Setup {
+    pub volume: VolumeId,
     pub blocks: u64,
     pub code: Code,
     pub groups: usize,
@@ -62,6 +63,7 @@ pub struct Setup {
 impl Setup {
     pub fn of(blocks: u64) -> Self {
         Self {
+            volume: VOLUME,
             blocks,
             code: Code::ALL[0],
             groups: 1,
@@ -103,6 +105,7 @@ impl Rig {
             setup.groups,
             setup.quota_parts,
         );
+        servers.volume.set(setup.volume);
         let limits = setup.limits.unwrap_or(Limits::new(cache.budget_bytes()));
         Self {
             rng,
@@ -166,10 +169,23 @@ impl Rig {
 
     /// Goes on as a new process, in a new generation.
     pub fn restart(&mut self) {
+        self.cache.take_census(&self.volume);
+        (self.cache).keep_bookmark(self.volume.id, Default::default());
+        self.reopen();
+    }
+
+    /// Goes on in a new generation, with a new index of the same process.
+    pub fn reopen(&mut self) {
         self.mark.generation.0 += 1;
         self.mark.number = 0;
         let servers = self.servers.clone();
         self.index = Index::with_backend(&self.session, servers, &self.cache, self.limits);
+    }
+
+    /// Makes the later commits those of closes.
+    pub fn fence(&mut self) {
+        self.volume.log.is_fenced = true;
+        self.publish();
     }
 
     pub fn grow(&mut self, blocks: u64) {
@@ -394,7 +410,7 @@ pub fn credentials(volume: &Volume) -> Credentials {
     Credentials {
         volume: signed.verified_before().unwrap(),
         groups: Vec::new(),
-        log_endpoints: Vec::new(),
+        endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
     }
@@ -412,7 +428,7 @@ pub fn first_record(setup: Setup) -> Volume {
         pinned: Default::default(),
     };
     Volume {
-        id: VOLUME,
+        id: setup.volume,
         revision: 1,
         size_bytes: setup.blocks * BLOCK_BYTES as u64,
         block_bytes: BLOCK_BYTES as u32,

@@ -29,6 +29,7 @@ pub struct Counts {
 
 #[derive(Clone)]
 pub struct Servers {
+    pub volume: Cell<VolumeId>,
     context: Context,
     code: Code,
     pub quota_parts: Cell<u64>,
@@ -50,6 +51,7 @@ pub struct Servers {
 impl Servers {
     pub fn new(context: &Context, code: Code, groups: usize, quota_parts: u64) -> Rc<Self> {
         Rc::new(Self {
+            volume: VOLUME.into(),
             awaited_after_parts: Cell::default(),
             context: context.clone(),
             code,
@@ -82,7 +84,7 @@ impl Servers {
         let group = (0..used.len()).min_by_key(|&group| used[group]).unwrap();
         let (last_mark, counter) = self.last_counter.get();
         SegmentId {
-            volume: VOLUME,
+            volume: self.volume.get(),
             group: GroupId(group as u32),
             mark,
             counter: if last_mark == mark { counter + 1 } else { 0 },
