@@ -94,7 +94,7 @@ fn attachment() -> stonework_client::Attachment {
     let credentials = Credentials {
         volume: Signed::new(volume, &key).verify(&key.public()).unwrap(),
         groups: Vec::new(),
-        log_endpoints: Vec::new(),
+        endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
     };

@@ -128,7 +128,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
     Credentials {
         volume: Signed::new(volume, key).verified_before().unwrap(),
         groups: Vec::new(),
-        log_endpoints: vec![Endpoint {
+        endpoints: vec![Endpoint {
             server: SERVER,
             key: key.public(),
             address: address.to_string(),

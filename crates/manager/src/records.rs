@@ -258,15 +258,6 @@ impl Records {
         std::mem::take(&mut self.answered)
     }
 
-    /// The volumes whose logs the steward is asking for something.
-    pub(crate) fn under_way(&self) -> impl Iterator<Item = VolumeId> {
-        let busy = self
-            .work
-            .iter()
-            .filter(|(_, it)| !matches!(it.stage, Stage::Free | Stage::AwaitingGroup));
-        busy.map(|(&volume, _)| volume)
-    }
-
     /// Whether the volume's log has long left a proposal or a check without enough answers.
     pub(crate) fn has_stalled(&self, volume: VolumeId, now: Instant) -> bool {
         let asked_at = self.work.get(&volume).and_then(|it| it.asked_at);

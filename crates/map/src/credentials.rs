@@ -29,7 +29,7 @@ pub struct Demands {
 pub struct SignedCredentials {
     pub volume: Signed<Volume>,
     pub groups: Vec<Signed<Group>>,
-    pub log_endpoints: Vec<Endpoint>,
+    pub endpoints: Vec<Endpoint>,
     pub demands: Demands,
     pub grant: Option<Signed<Grant>>,
 }
@@ -41,8 +41,8 @@ pub struct Credentials {
     pub volume: Verified<Volume>,
     /// Each of its [groups](Volume::groups).
     pub groups: Vec<Verified<Group>>,
-    /// How to reach the members of its log.
-    pub log_endpoints: Vec<Endpoint>,
+    /// How to reach the members of its log, and the servers whose endpoints in the groups' records are outdated.
+    pub endpoints: Vec<Endpoint>,
     /// What the manager wants of its holder.
     pub demands: Demands,
     /// The client's grant, which it has whenever the log is shared.
@@ -69,7 +69,7 @@ impl Credentials {
                 .iter()
                 .map(|group| group.signed().clone())
                 .collect(),
-            log_endpoints: self.log_endpoints.clone(),
+            endpoints: self.endpoints.clone(),
             demands: self.demands.clone(),
             grant: self.grant.as_ref().map(|grant| grant.signed().clone()),
         }
@@ -83,7 +83,7 @@ impl SignedCredentials {
         Ok(Credentials {
             volume: self.volume.verify(manager)?,
             groups: groups.collect::<Result<_, _>>()?,
-            log_endpoints: self.log_endpoints,
+            endpoints: self.endpoints,
             demands: self.demands,
             grant: self.grant.map(|grant| grant.verify(manager)).transpose()?,
         })

@@ -160,7 +160,7 @@ impl Place {
         let credentials = Credentials {
             volume: seated.volume,
             groups: vec![seated.group],
-            log_endpoints: Vec::new(),
+            endpoints: Vec::new(),
             demands: Demands::default(),
             grant: None,
         };

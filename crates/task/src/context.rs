@@ -10,13 +10,13 @@ use futures::channel::oneshot;
 use rand::Rng;
 use rand::distr::{Distribution, StandardUniform};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashMap;
 use stonework_map::{
-    Accusation, Credentials, Declined, Endpoint, Misbehaviour, Petition, PublicKey, ServerId,
-    Suspect, VolumeId,
+    Accusation, Credentials, Declined, Misbehaviour, Petition, PublicKey, ServerId, Suspect,
+    VolumeId,
 };
 
 use crate::calls::Calls;
+use crate::endpoints::Endpoints;
 use crate::timers::Timers;
 use crate::{Job, PetitionId, Signal, Sleep, Task, Time, first};
 
@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     pub timers: RefCell<Timers>,
     pub calls: RefCell<Calls>,
     pub quiet: Signal,
-    pub endpoints: RefCell<FxHashMap<ServerId, Endpoint>>,
+    pub endpoints: RefCell<Endpoints>,
     pub down: RefCell<BTreeSet<ServerId>>,
     pub accusations: RefCell<VecDeque<Accusation>>,
     pub petitions: RefCell<Petitions>,

@@ -136,7 +136,13 @@ impl Driver {
 
     /// How to reach a server that a request is for.
     pub fn endpoint(&self, server: ServerId) -> Option<std::cell::Ref<'_, Endpoint>> {
-        std::cell::Ref::filter_map(self.context.0.endpoints.borrow(), |all| all.get(&server)).ok()
+        std::cell::Ref::filter_map(self.context.0.endpoints.borrow(), |all| all.get(server)).ok()
+    }
+
+    /// Says where a server is, whatever any credentials say. The caller must then report each of that
+    /// server's later changes too.
+    pub fn set_endpoint(&self, endpoint: Endpoint) {
+        self.context.0.endpoints.borrow_mut().supply(endpoint);
     }
 
     /// The next petition for the manager.

@@ -12,6 +12,7 @@
 mod calls;
 mod context;
 mod driver;
+mod endpoints;
 mod replies;
 mod round;
 mod session;

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 use stonework_map::{
-    Credentials, Declined, Misbehaviour, Petition, ServerId, Signed, Verified, Volume, VolumeId,
+    Credentials, Declined, Group, Misbehaviour, Petition, ServerId, Signed, Verified, Volume,
+    VolumeId,
 };
 use stonework_wire::{Priority, Shown};
 
@@ -14,6 +15,9 @@ use crate::{Context, Round, Signal};
 struct State {
     context: Context,
     credentials: RefCell<Rc<Credentials>>,
+    /// The revision with which the manager gave the grant and the demands. A server may have shown a later
+    /// record since, which says nothing about those.
+    answered_revision: Cell<u64>,
     newest: RefCell<Verified<Volume>>,
     /// The servers that have been sent the present records.
     shown_to: RefCell<FxHashSet<ServerId>>,
@@ -31,9 +35,10 @@ pub struct Session(Rc<State>);
 impl Session {
     /// Begins with these credentials.
     pub fn new(context: &Context, credentials: Credentials) -> Self {
-        learn_endpoints(context, &credentials);
+        context.0.endpoints.borrow_mut().learn_all(&credentials);
         Self(Rc::new(State {
             context: context.clone(),
+            answered_revision: credentials.volume.revision.into(),
             newest: credentials.volume.clone().into(),
             credentials: Rc::new(credentials).into(),
             shown_to: Default::default(),
@@ -74,33 +79,50 @@ impl Session {
         &self.0.changed
     }
 
-    /// Takes whatever is newer in these credentials, which may have been overtaken on their way.
-    pub fn update(&self, other: Credentials) {
+    /// Takes whatever is newer in credentials from the manager, which may have been overtaken on their way.
+    pub fn update(&self, answer: Credentials) {
         let own = self.credentials();
-        assert_eq!(own.volume.id, other.volume.id);
-
-        let is_late = other.volume.revision < own.volume.revision;
-        let (mut merged, loser) = if is_late {
-            ((*own).clone(), &other)
-        } else {
-            (other.clone(), &*own)
-        };
-        for group in &mut merged.groups {
-            if let Some(newer) = loser
-                .group(group.id)
-                .filter(|rival| rival.revision > group.revision)
-            {
-                *group = newer.clone();
-            }
+        if answer.volume.revision < self.0.answered_revision.get() {
+            return self.update_records(&answer);
         }
+        self.0.answered_revision.set(answer.volume.revision);
 
+        let (volume, groups) = newest_records(&own, &answer);
+        let is_latest = groups == answer.groups;
+        // An answer about a log that was not shared has no grant for the shared one that has followed.
+        let kept_grant = (own.grant.clone()).filter(|_| volume.revision > answer.volume.revision);
+        let merged = Credentials {
+            volume,
+            groups,
+            grant: answer.grant.or(kept_grant),
+            ..answer
+        };
+
+        let endpoints = &self.context().0.endpoints;
+        match is_latest {
+            true => endpoints.borrow_mut().learn_all(&merged),
+            false => endpoints.borrow_mut().learn_changes(&own, &merged),
+        }
+        self.replace_credentials(merged);
+    }
+
+    /// Takes only the records that are newer in these credentials, such as those that a server has shown.
+    pub fn update_records(&self, other: &Credentials) {
+        let own = self.credentials();
+        let mut merged = (*own).clone();
+        (merged.volume, merged.groups) = newest_records(&own, other);
+        (self.context().0.endpoints.borrow_mut()).learn_changes(&own, &merged);
+        self.replace_credentials(merged);
+    }
+
+    fn replace_credentials(&self, merged: Credentials) {
+        let own = self.credentials();
         if merged.volume.revision != own.volume.revision || merged.groups != own.groups {
             self.0.shown_to.borrow_mut().clear();
         }
         if merged.volume.revision > self.newest().revision {
             self.0.newest.replace(merged.volume.clone());
         }
-        learn_endpoints(self.context(), &merged);
         self.0.credentials.replace(Rc::new(merged));
         self.0.changed.notify();
     }
@@ -168,14 +190,19 @@ impl Session {
     }
 }
 
-fn learn_endpoints(context: &Context, credentials: &Credentials) {
-    let seats = credentials.groups.iter().flat_map(|group| group.sources());
-    let of_groups = seats.map(|(_, seat)| &seat.endpoint);
-    let mut known = context.0.endpoints.borrow_mut();
-
-    // A former member may be a present one under its old key, so the present members come last.
-    let all: Vec<_> = credentials.log_endpoints.iter().chain(of_groups).collect();
-    for endpoint in all.into_iter().rev() {
-        known.insert(endpoint.server, endpoint.clone());
-    }
+/// The newer record of the volume, and the newer record of each group that it names.
+fn newest_records(
+    own: &Credentials,
+    other: &Credentials,
+) -> (Verified<Volume>, Vec<Verified<Group>>) {
+    assert_eq!(own.volume.id, other.volume.id);
+    let (newer, older) = match other.volume.revision < own.volume.revision {
+        true => (own, other),
+        false => (other, own),
+    };
+    let groups = newer.groups.iter().map(|group| {
+        let rival = older.group(group.id);
+        (rival.filter(|it| it.revision > group.revision)).unwrap_or(group)
+    });
+    (newer.volume.clone(), groups.cloned().collect())
 }

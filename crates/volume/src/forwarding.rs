@@ -23,7 +23,7 @@ pub async fn ask_servers<Never>(session: &Session) -> Never {
         let answer = round.next().await;
         if let Ok(Reply::Records(shown)) = answer.result {
             match merge(&session.credentials(), *shown, &context.manager_key()) {
-                Ok(merged) => session.update(merged),
+                Ok(merged) => session.update_records(&merged),
                 Err(_) => context.accuse(answer.server, Misbehaviour::Forgery),
             }
         }

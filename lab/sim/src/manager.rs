@@ -220,7 +220,7 @@ impl Manager {
         Credentials {
             volume: rows.volume.clone(),
             groups: facts.groups.clone(),
-            log_endpoints: log
+            endpoints: log
                 .members
                 .iter()
                 .map(|seat| keys::endpoint(seat.server))

@@ -41,11 +41,9 @@ impl Manager {
                 self.heartbeats.remove_server(server);
             }
             Event::ServerKeyChanged(server) => self.liveness.mark_down(server),
-            Event::ServerRelocated => {
-                let volumes = self.records.under_way().chain(self.upkeep.settling());
-                self.commands.extend(
-                    volumes.map(|id| StewardCommand::Locate(self.registry.credentials(id))),
-                );
+            Event::ServerRelocated(server) => {
+                let endpoint = self.registry.endpoint(server);
+                self.commands.extend(endpoint.map(StewardCommand::Locate));
             }
             Event::ServerRemoved(server, key) => {
                 self.liveness.remove_server(server);

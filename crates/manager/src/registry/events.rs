@@ -33,7 +33,7 @@ pub(crate) enum Event {
     ServerRegistered(ServerId),
     ServerKeyChanged(ServerId),
     /// A server has a new address or key, at which work that is under way must look for it.
-    ServerRelocated,
+    ServerRelocated(ServerId),
     ServerRemoved(ServerId, PublicKey),
     NodeKeyChanged {
         node: String,

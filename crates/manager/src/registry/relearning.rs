@@ -139,7 +139,7 @@ impl Registry {
             self.principals.insert(key, Principal::Server(id));
         }
         self.events
-            .extend([Event::ServerRegistered(id), Event::ServerRelocated]);
+            .extend([Event::ServerRegistered(id), Event::ServerRelocated(id)]);
     }
 
     pub(crate) fn has_groups_of(&self, volume: &Volume) -> bool {

@@ -151,7 +151,7 @@ impl Registry {
     /// Groups get a new address or key from the planner. Logs get it with their credentials.
     fn note_relocation(&mut self, id: ServerId) {
         self.state.servers.edit(&id).relocations += 1;
-        self.events.push(Event::ServerRelocated);
+        self.events.push(Event::ServerRelocated(id));
         for volume in self.logs_on(id).volumes.clone() {
             self.tell_attached(volume);
         }

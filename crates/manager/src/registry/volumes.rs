@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{
-    Credentials, Demands, GroupId, Limits, LostMembers, Proposal, ServerId, Signed, Volume,
-    VolumeId,
+    Credentials, Demands, Endpoint, GroupId, Limits, LostMembers, Proposal, ServerId, Signed,
+    Volume, VolumeId,
 };
 
 use super::state::Stored;
@@ -76,9 +76,7 @@ impl Registry {
         Credentials {
             volume: entry.record.0.clone(),
             groups: groups.collect(),
-            log_endpoints: log_members(&entry.record)
-                .filter_map(|it| self.endpoint(it))
-                .collect(),
+            endpoints: self.endpoints_for(&entry.record),
             demands: Demands {
                 claim: Default::default(),
                 clean: self.is_cleaning_wanted(id),
@@ -88,6 +86,19 @@ impl Registry {
             },
             grant: None,
         }
+    }
+
+    /// The endpoints that the records of the volume's groups lack. The planner brings those up to date only
+    /// after a while, and not at all during a recovery.
+    fn endpoints_for(&self, volume: &Volume) -> Vec<Endpoint> {
+        let mut endpoints = Vec::from_iter(log_members(volume).filter_map(|it| self.endpoint(it)));
+        let groups = volume.groups().into_iter();
+        for (_, seat) in groups.flat_map(|it| self.state.group(it).sources()) {
+            let present = self.endpoint(seat.endpoint.server);
+            let is_missing = |it: &Endpoint| *it != seat.endpoint && !endpoints.contains(it);
+            endpoints.extend(present.filter(is_missing));
+        }
+        endpoints
     }
 
     /// Changes whenever the holder needs new credentials that its own commits would not bring.

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
-    Accusation, Credentials, Generation, LostMembers, Petition, Proposal, Signed, Term, Verified,
-    Volume, VolumeId,
+    Accusation, Credentials, Endpoint, Generation, LostMembers, Petition, Proposal, Signed, Term,
+    Verified, Volume, VolumeId,
 };
 use stonework_task::{Driver, PetitionId, Session, Task, first};
 use stonework_volume::{Resources, Tuning};
@@ -44,8 +44,8 @@ pub enum StewardCommand {
     StopSettling(VolumeId),
     /// The answer to a petition.
     Verdict(PetitionId, Credentials),
-    /// Look for this volume's servers where these credentials say.
-    Locate(Credentials),
+    /// Look for a server here from now on, whatever any credentials say.
+    Locate(Endpoint),
 }
 
 /// What the steward tells the manager.
@@ -142,8 +142,7 @@ impl Steward {
             }
             StewardCommand::StopSettling(volume) => drop(self.closes.remove(&volume)),
             StewardCommand::Verdict(id, credentials) => driver.handle_verdict(id, Ok(credentials)),
-            // A driver's sessions share what they know of addresses.
-            StewardCommand::Locate(credentials) => drop(Session::new(context, credentials)),
+            StewardCommand::Locate(endpoint) => driver.set_endpoint(endpoint),
         }
     }
 

@@ -13,6 +13,7 @@ mod full_clusters;
 mod histories;
 mod joiners;
 mod keys_after_restores;
+mod late_news;
 mod log_placement;
 mod lying_hosts;
 mod lying_servers;

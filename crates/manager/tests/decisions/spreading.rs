@@ -45,7 +45,7 @@ fn strangers(world: &mut World) -> Vec<usize> {
     let credentials = world.credentials("v");
     let stores = credentials.groups.iter().flat_map(|it| &it.members);
     let endpoints = stores.map(|it| &it.endpoint);
-    let keys = BTreeSet::from_iter(endpoints.chain(&credentials.log_endpoints).map(|it| it.key));
+    let keys = BTreeSet::from_iter(endpoints.chain(&credentials.endpoints).map(|it| it.key));
     (0..world.servers.len())
         .filter(|&it| !keys.contains(&world.servers[it].key.public()))
         .collect()

@@ -578,7 +578,7 @@ fn credentials(volume: &Volume, group: &Group) -> Credentials {
     Credentials {
         volume: sign(volume.clone()),
         groups: vec![sign(group.clone())],
-        log_endpoints: Vec::new(),
+        endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
     }

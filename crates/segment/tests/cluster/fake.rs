@@ -72,7 +72,7 @@ fn credentials(volume: &Volume, groups: &[Group]) -> Credentials {
     let signed = SignedCredentials {
         volume: Signed::new(volume.clone(), &manager()),
         groups: groups.iter().map(sign).collect(),
-        log_endpoints: Vec::new(),
+        endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
     };

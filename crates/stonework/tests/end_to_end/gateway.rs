@@ -245,7 +245,7 @@ fn the_stalled_read_of_a_departed_client_holds_up_no_other_block() {
         .write(stalled_at, &vec![1; length_bytes as usize])
         .unwrap();
 
-    let log = crate::fences::credentials(&cluster).log_endpoints;
+    let log = crate::fences::credentials(&cluster).endpoints;
     let servers = cluster.servers();
     let outside = (servers.iter()).filter(|server| {
         log.iter()

@@ -104,7 +104,7 @@ fn flood_the_log(sharer: &mut Sharer, until: Instant) -> Result<()> {
     batch.extend(std::iter::repeat_n(longest_read(sharer), 8));
 
     while Instant::now() < until {
-        for member in &sharer.host.credentials().log_endpoints {
+        for member in &sharer.host.credentials().endpoints {
             let links = &mut sharer.network.links;
             let link = links.reach(member);
             let Some(link) = link.filter(|&link| links.queued_bytes(link) < FLOOD_BACKLOG_BYTES)
@@ -140,8 +140,7 @@ pub(super) fn never_read(sharer: &mut Sharer) -> Result<()> {
         Instant::now() + sharer.plan.duration,
         sharer.host.credentials(),
     );
-    let (network, members, mut unread) =
-        (&mut sharer.network, &credentials.log_endpoints, Vec::new());
+    let (network, members, mut unread) = (&mut sharer.network, &credentials.endpoints, Vec::new());
     while Instant::now() < until {
         if network.links.count() < UNREAD_SOCKETS_PER_SERVER * members.len() {
             for member in members {

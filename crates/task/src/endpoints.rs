@@ -1,0 +1,52 @@
+//! Where the servers are, for all of a driver's sessions.
+//!
+//! An endpoint has no version, and a group's record keeps an old one until the planner has replaced it.
+//! So the table goes by the source: the manager's registry comes before any record.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stonework_map::{Credentials, Endpoint, ServerId};
+
+#[derive(Default)]
+pub(crate) struct Endpoints {
+    known: FxHashMap<ServerId, Endpoint>,
+    /// The servers whose endpoints the driver's owner supplies, so that credentials do not change them.
+    supplied: FxHashSet<ServerId>,
+}
+
+impl Endpoints {
+    pub fn get(&self, server: ServerId) -> Option<&Endpoint> {
+        self.known.get(&server)
+    }
+
+    pub fn supply(&mut self, endpoint: Endpoint) {
+        self.supplied.insert(endpoint.server);
+        self.known.insert(endpoint.server, endpoint);
+    }
+
+    /// Takes every endpoint from the manager's newest answer.
+    pub fn learn_all(&mut self, credentials: &Credentials) {
+        let seats = credentials.groups.iter().flat_map(|group| group.sources());
+        let of_groups = seats.map(|(_, seat)| &seat.endpoint);
+        self.learn(credentials.endpoints.iter().chain(of_groups));
+    }
+
+    /// Takes only the endpoints that the groups' records did not have before.
+    pub fn learn_changes(&mut self, before: &Credentials, after: &Credentials) {
+        self.learn(after.groups.iter().flat_map(|group| {
+            let is_new = |endpoint: &&Endpoint| {
+                (before.group(group.id))
+                    .is_none_or(|old| old.sources().all(|(_, seat)| seat.endpoint != **endpoint))
+            };
+            (group.sources().map(|(_, seat)| &seat.endpoint)).filter(is_new)
+        }));
+    }
+
+    /// The first endpoint of each server counts, since a former member may be a present one under its old key.
+    fn learn<'a>(&mut self, endpoints: impl Iterator<Item = &'a Endpoint>) {
+        for endpoint in Vec::from_iter(endpoints).into_iter().rev() {
+            if !self.supplied.contains(&endpoint.server) {
+                self.known.insert(endpoint.server, endpoint.clone());
+            }
+        }
+    }
+}
