@@ -2,16 +2,20 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** Twelve servers and their manager were stopped, and the servers came back at new addresses. All were up, and a guest's write waited for ever. After a restore, `resume` failed too (P7, P22, P85, P88).
 
-`a_guest_hangs_after_servers_come_back_at_new_addresses.py`. **Hang.** P7, P22; with `restore` also P85, P88. **Plain use.**
+**Cause.** A thread has one table of addresses, in which the last writer won. Credentials had the registry's addresses for a volume's log, and the groups' records for all other servers. The planner
+updates those records only later, and never in a recovery. So each volume put back the old address of every server outside its own log.
 
-- **Trigger.** 12 servers, one guest, two detached volumes. The manager and the servers are stopped cleanly, and started again with the servers at new addresses.
-- **Seen.** 12 of 12 are up, and the guest's write waits for ever (75 s measured). `status` does not say why. After a restore, `resume` also fails with "too few servers have told what they know".
-- **Cause.** The steward has one table of addresses, in which the last writer wins (`crates/task/src/session.rs:171-181`). On `ServerRelocated` the manager sends `Locate` with each busy
-  volume's credentials (`crates/manager/src/manager.rs:1280`). Their log endpoints are new, but their *group* records still have the old addresses, which the planner replaces only later, and never in a recovery.
-  So the last volume puts back the old address of every server outside its own log. Nothing sends `Locate` again, and the other volumes stay in `Stage::Relearning`.
-- **Showed** 3 of 3; `plain` 2 of 2; `restore` 2 of 2. Control: 0 of 4.
-- **Fix.** Give the steward the registry's endpoints, and never let a group's record overwrite a newer one. Keys pass through the same table, and gateways use the same code.
+**Fix.**
+- Credentials have the registry's endpoint of every server whose seat is outdated, so that one answer never contradicts itself.
+- The steward is told each server's new endpoint, and no credentials override that.
+- An answer that is known to be late, and a record from a server, change only the endpoints that differ from that group's earlier record.
 
-**Test.** `lab/reproducers/finds/manager/a_guest_hangs_after_servers_come_back_at_new_addresses.py`, which is expected to fail.
+The other option was a version in each endpoint. That changes the stored records, and a restore would set the versions back.
+
+What remains: two answers with the same records can overtake each other across a move. The next refresh mends that, and a request that waits causes one.
+
+**Tests.** `no_volumes_groups_put_a_servers_old_address_back`, `a_recovery_ends_after_all_servers_have_moved`, and `lab/reproducers/finds/manager/a_guest_hangs_after_servers_come_back_at_new_addresses.py`.
+
+**Cost.** The manager compares a volume's seats with its registry for each answer. No format changes.
