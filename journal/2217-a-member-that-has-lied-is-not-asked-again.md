@@ -2,10 +2,10 @@
 
 **Found by** [the review of the protocol](1680-review-of-the-protocol.md).
 
-**How it shows.** A commit waits until a dead member is back or replaced, although a quorum is correct again. That takes a dead server, and another that for a moment says that it lacks certificates.
+**How it showed.** A commit waited until a dead member was back or replaced, although a quorum was correct again. That took a dead server, and another that for a moment said that it lacked certificates.
 
-**Cause.** A member that still lacks certificates after it has been sent them all is not asked again in that ballot, so that no liar has the largest request sent without end.
+**Cause.** A member that still lacked certificates after it had been sent them all was not asked again in that ballot, so that no liar had the largest request sent without end.
 
-**Open.** An untried fix is to ask it again after a pause that doubles.
+**Fix.** It is asked again after 15 s. The usual pauses were tried first, and had the change sent 13 times in ten seconds.
 
-**Test.** `a_vote_ends_beside_a_dead_member_once_another_stops_saying_that_it_lacks_certificates`, expected to fail. It passes without the lie.
+**Test.** `a_vote_ends_beside_a_dead_member_once_another_stops_saying_that_it_lacks_certificates`.

@@ -1,14 +1,20 @@
 //! Collecting the members' votes for a changed catalog.
 
+use std::collections::VecDeque;
 use std::future::pending;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stonework_map::{
     CatalogChange, CatalogRoot, Certificate, Group, Misbehaviour, Pinned, Position, SeatSignature,
     Statement, VotedCatalog,
 };
-use stonework_task::{Round, Session, first};
+use stonework_task::{Answer, Round, Session, Time, first};
 use stonework_wire::{Body, Priority, Reply};
+
+/// A member that says that it lacks certificates after it has been sent them all is asked again after this long.
+/// It may have stopped lying, and the ballot may need it.
+const LIARS_PAUSE: Duration = Duration::from_secs(15);
 
 /// Holds one ballot for each epoch of the group and each set of pins, until one has n − f equal votes.
 pub(crate) async fn amend(
@@ -31,6 +37,7 @@ pub(crate) async fn amend(
                 certificates,
                 round: session.round(Priority::Guest),
                 asked: Vec::new(),
+                paused: VecDeque::new(),
             };
             Some(ballot.hold().await)
         };
@@ -51,7 +58,7 @@ pub(crate) async fn amend(
 }
 
 /// The certificates that go with a request. Most members hold every addition and need none. A member
-/// gets at most these three requests, so a liar cannot have the change sent again and again.
+/// gets at most these three requests in each [`LIARS_PAUSE`].
 #[derive(Clone, Copy)]
 enum Enclosed {
     None,
@@ -67,9 +74,24 @@ struct Ballot<'a> {
     round: Round,
     /// One for each of the round's requests.
     asked: Vec<(Position, Enclosed)>,
+    /// The members that are to be asked again, and when.
+    paused: VecDeque<(Time, Position)>,
 }
 
 impl Ballot<'_> {
+    async fn next_answer(&mut self) -> Answer {
+        let context = self.session.context();
+        while let Some(&(due, position)) = self.paused.front() {
+            let left = due.saturating_sub(context.now());
+            if let Some(answer) = context.timeout(left, self.round.next()).await {
+                return answer;
+            }
+            self.paused.pop_front();
+            self.ask(position, Enclosed::None, 0..0);
+        }
+        self.round.next().await
+    }
+
     async fn hold(mut self) -> VotedCatalog {
         for position in 0..self.group.members.len() as Position {
             self.ask(position, Enclosed::None, 0..0);
@@ -79,7 +101,7 @@ impl Ballot<'_> {
         let mut votes: Vec<((CatalogRoot, Pinned), SeatSignature)> = Vec::new();
         let mut true_result = None;
         loop {
-            let answer = self.round.next().await;
+            let answer = self.next_answer().await;
             let (position, enclosed) = self.asked[answer.index];
             let Ok(reply) = answer.result else { continue };
             let context = self.session.context();
@@ -95,6 +117,7 @@ impl Ballot<'_> {
                     self.ask(position, Enclosed::All, all.clone());
                 }
                 (Reply::Lacks(_), Enclosed::All) => {
+                    (self.paused).push_back((context.now() + LIARS_PAUSE, position));
                     context.accuse(answer.server, Misbehaviour::Malformed);
                 }
                 (

@@ -3,8 +3,9 @@
 //! A reader takes a single leaf on the word of the trees, so the trees must be right even in the
 //! columns whose members lie or never got a Put. Otherwise a writer could put into one tree a leaf that
 //! it chose after it knew the point, or a fingerprint that is not the code's, and a reader of that leaf
-//! would disagree with one that decodes the row. So a member also checks the trees of the next 2f
-//! columns. Of those 2f+1 checkers of a column, a certificate leaves out at most f, and at most f lie.
+//! would disagree with one that decodes the row. So a member checks the trees of all the columns, and
+//! one correct signer vouches for them. Fewer checks would do against f liars, but a writer can hoard the
+//! receipts of servers that lie in turn.
 //!
 //! A member's evidence is, end to end:
 //!
@@ -12,7 +13,7 @@
 //! |---|---|
 //! | the hash of each column's list of leaf hashes | n |
 //! | the roots, part after part | n for each part |
-//! | the lists of the next 2f columns | 2f for each row |
+//! | the lists of the other columns, from the next one on | n − 1 for each row |
 //! | the table of the data leaves' fingerprints, row after row | m for each row |
 
 use std::ops::Range;
@@ -205,7 +206,7 @@ impl<'a> Evidence<'a> {
             shape,
             list_hashes: take(code.width())?,
             roots: take(shape.parts() * code.width())?,
-            lists: take(2 * code.faults() * shape.rows())?,
+            lists: take((code.width() - 1) * shape.rows())?,
             table: bytes,
         };
         (bytes.len() == shape.rows() * code.data() * SYMBOL_LEN).then_some(evidence)
@@ -317,10 +318,10 @@ fn part_seals(shape: Shape, seed: Hash, table: &[u8], roots: &[Hash]) -> Vec<Par
     (0..).zip(trees).map(seal).collect()
 }
 
-/// The 2f other columns whose trees this column's member checks.
+/// The other columns, from the next one on.
 fn neighbours(shape: Shape, column: u8) -> impl Iterator<Item = u8> {
     let code = shape.code();
-    (1..=2 * code.faults()).map(move |step| ((usize::from(column) + step) % code.width()) as u8)
+    (1..code.width()).map(move |step| ((usize::from(column) + step) % code.width()) as u8)
 }
 
 fn parts(shape: Shape) -> Range<u8> {

@@ -111,7 +111,6 @@ fn a_member_that_pads_its_tags_takes_little_of_a_sharers_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the member is not asked again")]
 fn a_vote_ends_beside_a_dead_member_once_another_stops_saying_that_it_lacks_certificates() {
     let mut rig = Rig::new();
     let segment = rig.store(1, 1, &ALL);
@@ -138,7 +137,6 @@ fn serve_the_twin(response: &mut Response) {
 
 /// The writer lies too. It keeps the first liar's false receipt until that server counts as correct again.
 #[test]
-#[should_panic(expected = "two readers disagree")]
 fn members_that_lie_in_turn_certify_no_block_that_readers_see_differently() {
     let mut rig = Rig::new();
     let shape = Shape::new(rig.volume.code, 1, 4).unwrap();

@@ -98,19 +98,26 @@ fn a_tree_over_twins_gets_into_no_catalog_by_pieces_or_by_receipts() {
                 ..segment.line
             };
             let voters = voters(&mut rig, line, &Certificate(shown));
-            assert!(voters.iter().all(|voter| !refusers.contains(voter)));
-            assert_eq!(voters.len() + liars.len() + 1, code.quorum());
+            assert_eq!((voters.len(), refusers.len()), (0, code.width()));
         }
     }
 }
 
-/// The member that takes a liar's seat checks the same trees, and a position counts only once.
+/// With f false receipts, it misses a certificate by one.
+fn with_too_much_junk(rig: &Rig) -> Segment {
+    let (shape, data) = contents(rig.volume.code);
+    let junk = Vec::from_iter(0..=2 * rig.volume.code.faults() as u8);
+    let seal = |id: SegmentId| lies::segment_with_junk(&id.name(), shape, &[data], &junk);
+    rig.seal_with(1, shape, seal)
+}
+
+/// The member that takes a liar's seat checks the same column, and a position counts only once.
 #[test]
 fn replacing_a_member_gains_the_writer_no_receipt_and_no_vote() {
     for code in Code::ALL {
         for is_a_checker_replaced in [false, true] {
             let mut rig = Rig::with_code(code);
-            let mut segment = with_twins(&rig, 0);
+            let mut segment = with_too_much_junk(&rig);
             let refusers = offer(&mut rig, &mut segment);
             let replaced = match is_a_checker_replaced {
                 true => refusers[0],
@@ -119,7 +126,7 @@ fn replacing_a_member_gains_the_writer_no_receipt_and_no_vote() {
             rig.replace(replaced);
             rig.send_records();
 
-            let mut again = with_twins(&rig, 0);
+            let mut again = with_too_much_junk(&rig);
             assert_eq!(offer(&mut rig, &mut again), refusers);
             let mut shown = segment.certificate.clone();
             (shown.0).extend(

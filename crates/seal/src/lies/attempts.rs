@@ -219,9 +219,9 @@ fn whatever_can_be_certified_reads_alike_and_can_be_decoded() {
     }
 }
 
-/// There is no slack in the argument: with one more false receipt, readers would differ.
+/// A reader would take them, so their writer must find no correct member to add to its false receipts.
 #[test]
-fn twins_in_a_short_last_part_miss_a_certificate_by_one_receipt() {
+fn twins_in_a_short_last_part_get_no_receipt() {
     for code in Code::ALL {
         let (shape, truth) = (ragged(code), honest(NAME, ragged(code)));
         let data = random_blocks(shape.blocks(), &mut ChaCha8Rng::seed_from_u64(1));
@@ -240,7 +240,7 @@ fn twins_in_a_short_last_part_miss_a_certificate_by_one_receipt() {
 
             let checked = (0..).zip(&sealed.columns);
             let takers = checked.filter(|(at, sent)| sent.check(NAME, shape, *at).is_ok());
-            assert_eq!(takers.count() + code.faults() + 1, code.quorum());
+            assert_eq!(takers.count(), 0);
         }
     }
 }

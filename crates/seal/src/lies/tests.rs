@@ -129,7 +129,7 @@ fn a_tree_over_a_leaf_that_is_off_the_codeword_gets_no_certificate() {
             draft.roots[at] = tree_over(draft.seed, &draft.columns[at]).root();
             let served = image(&draft, column, &draft.columns[at]);
             assert_eq!(read(part_of(&draft), column, served), Ok(()));
-            assert!(takers(draft) + code.faults() < code.quorum());
+            assert_eq!(takers(draft), 0);
         }
     }
 }
@@ -150,9 +150,14 @@ fn a_list_that_changes_late_changes_the_point() {
 fn members_that_are_shown_different_tables_sign_for_different_descriptors() {
     let mut other = draft(Code::ALL[1], &[]);
     let honest = other.part_seals()[0].digest;
-    // The member of column 0 checks the trees of columns 0 to 2, and so does not use this entry.
     other.table[7 * SYMBOL_LEN] ^= 1;
+    assert_eq!(takers(other.clone()), 0);
+
+    // The member of column 0 cannot tell that this entry is false, once the trees agree with it.
     let shape = other.shape;
+    for (column, (root, list)) in (0..).zip(other.roots.iter_mut().zip(&other.lists)) {
+        *root = segment::row_tree(shape, 0, column, list, &other.table).root();
+    }
     assert_ne!(
         other.finish().columns[0]
             .check(NAME, shape, 0)
