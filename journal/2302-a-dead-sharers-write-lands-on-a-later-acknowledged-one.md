@@ -1,15 +1,32 @@
 # 2302: A dead sharer's write lands on a write that began after its death
 
-**Found by** an independent test of suspected losses, by a model.
+**Found by** an independent test of suspected losses, by a model, on real processes.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A host died with its entry at three members, of which one answered the survivor late. The survivor read the old data, overwrote it, and read its own. 35 s later the block had the dead host's data, on about half of the volumes. No server was faulty.
+That is linearizable, since the dead write never ended. But a cluster file system that fences by power-off, and then replays a journal, needs more.
 
-`a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`. **Lost data.** P78, and P1 if "newer" has its plain meaning. P2 holds, since the dead write never ended. **No server is faulty.**
+**Cause.** Writers and readers heeded only the k-th highest of q answers. An entry can count with k members, of which a quorum may have only one correct one.
 
-- **Trigger:** an ordinary fault. A host dies with its entry at three members, of which one answers the survivor late. The survivor reads the old data, overwrites it, and reads its own. 35 s later the block has the dead host's data, on about half of the volumes.
-  A cluster file system that fences by power-off and replays a journal does just that.
-- **Cause:** `next_time` takes the k-th highest timestamp (`crates/log/src/shared.rs:103-122`), so both entries get the same one, and their digests decide. `claim` guards against exactly this, but only within one attachment (`crates/volume/src/handle.rs:273-286`).
-- **Shown:** 4 of 4. **Control** (the dead host is detached first): 0 of 3.
-- **Fix:** have the log closed when a writer's host is lost, and say in GUESTS that fencing must include `volume detach`. The (f+1)-th highest timestamp would also cover an entry at k correct members.
+**Fix.**
 
-**Test.** `lab/reproducers/finds/suspects/a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`, which is expected to fail.
+- A member gives its highest timestamp with the writer's signature, and the next writer goes above it. Only one that is more than 2^20 above the k-th highest is ignored, since a lying writer and a fast clock could otherwise stop all writes.
+- A reader takes the highest signed entry as its candidate. It passes over one only on q denials. Otherwise it asks again, and after a second has the log closed. One close is enough for a request, since every later log is younger than the request.
+- An entry counts only if k members give fragments. One member can make k fragments of a trim, and could otherwise have brought up a signed one at any time.
+
+| other option | why not |
+|---|---|
+| Close the log when the manager misses a writer | It misses a host that has lost power only after seconds, and the survivor may be quicker. |
+| The (f+1)-th highest timestamp | One liar defeats it, and a liar beside a fast clock stops all writes. |
+| Cap the highest timestamp, with no signature | A boasting member lifts the dead writer to the cap, where the survivor ties with it. |
+| Timestamps from clocks | They do nothing for reads, and a wrong clock would decide what is read. |
+| The reader writes the old value above the entry | The entry's writer may be alive, and have it acknowledged. To exclude that takes consensus, which the close already is. |
+| The reader waits for the close without limit | Tried. It broke `reads_go_on_in_a_full_log_whose_members_have_given_their_room_to_different_writers`, since reads must go on with no manager. |
+| After a while it makes do with four denials | Tried. `strict.py` then found that a liar's block could not be read with no manager and one member down. So after three seconds the reader passes over the entry. |
+
+**Cost.** The data protocol changes. A write that meets another in flight checks two signatures. A read that meets a write in flight takes up to two more rounds. One that meets a dead or stalled writer's entry at two members waits a second and a close, or four seconds with no manager.
+A story that demanded such a read at once now allows two seconds.
+
+**What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives.
+
+**Tests.** `dead_sharers::` in the simulator, with the mutants `ignores_signed_times`, `never_wary` and `few_deniers`, and `a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`.
+A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read.

@@ -6,7 +6,8 @@
 //!
 //! Within the fault bound, q answers are enough. But a member that has acknowledged falsely and another
 //! that lies later would make an entry look unacknowledged, and the last member could tell otherwise. So
-//! where the answers leave that possible, a closer waits a while for the rest.
+//! where the answers leave that possible, a closer waits a while for the rest. So does a reader whose answers
+//! leave it possible that the entry will count later.
 
 use std::cell::OnceCell;
 use std::time::Duration;
@@ -33,7 +34,8 @@ pub(crate) struct Overtaken;
 pub(crate) enum Asker {
     /// The time is when its slack ends, and is set when it first waits for more than a quorum.
     Closer(OnceCell<Time>),
-    /// It gives up this long after a member has said `Collected`, since that may be a lie.
+    /// It gives up this long after a member has said `Collected`, since that may be a lie. It waits as long
+    /// for members beyond a quorum.
     Reader(Duration),
 }
 
@@ -70,10 +72,13 @@ pub(crate) struct Counted {
 /// The fragments of one entry that have been gathered.
 pub(crate) struct Tally {
     name: EntryName,
-    /// Whether the name may be a liar's invention. A liar can give k fragments all by itself.
+    /// Whether the name may be a liar's invention, or its writer matters.
     needs_author: bool,
     author: Option<Author>,
     fragments: Vec<Fragment>,
+    /// How many members have given fragments, and how many have denied having any.
+    holders: usize,
+    deniers: usize,
 }
 
 impl Tally {
@@ -83,7 +88,14 @@ impl Tally {
             needs_author,
             author: None,
             fragments: Vec::new(),
+            holders: 0,
+            deniers: 0,
         }
+    }
+
+    /// Whether fewer than k members have the entry, even if f of those that deny it lie.
+    pub fn is_refuted(&self, code: LogCode) -> bool {
+        self.deniers >= code.quorum() - usize::from(mutant!(few_deniers))
     }
 }
 
@@ -95,7 +107,7 @@ impl Inquiry<'_> {
     /// The entry, if it counts. `question` asks a member for it.
     pub async fn decide(
         &self,
-        mut tally: Tally,
+        tally: &mut Tally,
         question: Body,
     ) -> Result<Option<Counted>, Overtaken> {
         let mut poll = self.ask_all(question);
@@ -105,9 +117,13 @@ impl Inquiry<'_> {
         };
         let needed = quorum - usize::from(mutant!(few_verdicts));
         tally.fragments.clear();
+        (tally.holders, tally.deniers) = (0, 0);
 
         loop {
-            let is_in_doubt = self.is_doubtful(tally.fragments.len());
+            let is_in_doubt = match self.asker {
+                Asker::Closer(_) => self.is_doubtful(tally.holders),
+                Asker::Reader(_) => !tally.is_refuted(self.code()),
+            };
             let Some(answer) = self.next(&mut poll, needed, is_in_doubt).await? else {
                 return Ok(None);
             };
@@ -116,12 +132,13 @@ impl Inquiry<'_> {
                 Ok(Reply::Fragment { header, seal }) if self.volume.log.sharing.is_none() => {
                     let check = |seal: &EntrySeal| seal.check(self.code(), position, payload);
                     let fragment = check(&seal).map_err(|_| Misbehaviour::FalseFragment);
-                    fragment.and_then(|fragment| self.add(&mut tally, header, seal, vec![fragment]))
+                    fragment.and_then(|fragment| self.add(tally, header, seal, vec![fragment]))
                 }
-                Ok(Reply::Replica(replica)) => {
-                    self.add_replica(&mut tally, position, *replica, payload)
+                Ok(Reply::Replica(replica)) => self.add_replica(tally, position, *replica, payload),
+                Ok(Reply::Denied) => {
+                    tally.deniers += 1;
+                    Ok(None)
                 }
-                Ok(Reply::Denied) => Ok(None),
                 Ok(_) => Err(Misbehaviour::Malformed),
                 Err(_) => continue,
             };
@@ -145,9 +162,7 @@ impl Inquiry<'_> {
         let fragments = replica::check_fragments(self.code(), position, &replica, payload)?;
 
         if tally.needs_author && tally.author.is_none() {
-            let manager = self.session.context().manager_key();
-            let is_granted = replica.author.grant.clone().verify(&manager).is_ok();
-            if !is_granted || !replica::is_authored(self.volume, &replica.author, tally.name) {
+            if !replica::is_signed(self.session, self.volume, &replica.author, tally.name) {
                 return Err(Misbehaviour::Forgery);
             }
             tally.author = Some(replica.author);
@@ -166,6 +181,11 @@ impl Inquiry<'_> {
             return Err(Misbehaviour::Malformed);
         }
         tally.fragments.extend(fragments);
+        // One member can give k fragments of a shared entry, and so bring up a dead writer's trim at any time.
+        tally.holders += 1;
+        if tally.holders < self.code().data() {
+            return Ok(None);
+        }
         let payload = seal.decode(self.code(), &tally.fragments);
         mutant!(junk_passed_over => let payload = payload.clone().filter(|payload| {
             EntrySeal::new(self.code(), &[payload]).0 == seal
@@ -231,6 +251,9 @@ impl Inquiry<'_> {
                 if poll.answers >= needed && is_in_doubt && may_hear_more() =>
             {
                 before(*slack_ends.get_or_init(|| context.now() + SLACK)).await
+            }
+            Asker::Reader(patience) if poll.answers >= needed && is_in_doubt => {
+                before(context.now() + *patience).await
             }
             _ if poll.answers >= needed => None,
             Asker::Reader(_) if poll.collectors.len() > self.code().faults() => {

@@ -21,6 +21,6 @@ pub use append::{Entry, append, charge};
 pub use fence_check::FenceCheck;
 pub use recover::{Recovered, drop_entries, recover};
 pub use shared::SharedLog;
-pub use shared_read::Reading;
+pub use shared_read::{Reading, Wariness};
 pub use stonework_wire::EntryKind;
 pub use tops::Tops;

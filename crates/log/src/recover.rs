@@ -132,7 +132,8 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
 
 async fn fetch(closer: &Inquiry<'_>, entry: EntryName) -> Option<Recovered> {
     let log = closer.volume.log.id;
-    let decision = closer.decide(Tally::new(entry, false), Body::Fetch { log, entry });
+    let mut tally = Tally::new(entry, false);
+    let decision = closer.decide(&mut tally, Body::Fetch { log, entry });
     let Ok(counted) = decision.await else {
         unreachable!("only a reader is overtaken");
     };

@@ -11,6 +11,7 @@ use stonework_map::{
 };
 use stonework_mutant::mutant;
 use stonework_seal::{EntrySeal, Fragment};
+use stonework_task::Session;
 use stonework_wire::{Author, EntryHeader, EntryKind, EntryName, Named, Replica, Sectors, Tag};
 
 /// The sectors in a block.
@@ -82,6 +83,17 @@ pub fn is_authored(volume: &Volume, author: &Author, name: EntryName) -> bool {
             .key
             .signed(&message(volume.id, name), &author.signature)
             || mutant!(unsigned_entries))
+}
+
+/// Like [`is_authored`], for an author whose grant has yet to be checked.
+pub(crate) fn is_signed(
+    session: &Session,
+    volume: &Volume,
+    author: &Author,
+    name: EntryName,
+) -> bool {
+    let manager = session.context().manager_key();
+    author.grant.clone().verify(&manager).is_ok() && is_authored(volume, author, name)
 }
 
 fn message(volume: VolumeId, name: EntryName) -> Vec<u8> {

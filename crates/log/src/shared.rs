@@ -1,7 +1,8 @@
 //! Writing to a shared log, in which each sector is a register with many writers.
 //!
 //! A write takes two rounds. The first finds a timestamp above that of every write or read that has
-//! ended, and also proves that the log was open after the write began. The second stores the entry.
+//! ended, and of what a dead writer has left. It also proves that the log was open after the write began.
+//! The second stores the entry.
 //! Each member's acknowledgement has a tag for every other member. The writer passes those on, so that
 //! the members learn which entries a quorum has, and drop the older ones by themselves.
 
@@ -10,12 +11,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_map::{Grant, LogCode, NodeKey, Position, SECTOR_BYTES, Signed, Verified, Volume};
+use stonework_map::{
+    AttachmentId, Grant, LogCode, NodeKey, Position, SECTOR_BYTES, Signed, Verified, Volume,
+};
 use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
-use stonework_task::{Round, Session, Signal};
+use stonework_task::{Round, Session, Signal, Time};
 use stonework_wire::{
-    Ask, Body, EntryHeader, EntryKind, EntryName, Priority, Refusal, Replica, Reply, Sectors, Tag,
+    Ask, Author, Body, EntryHeader, EntryKind, EntryName, Priority, Refusal, Replica, Reply,
+    Sectors, Tag,
 };
 
 use crate::decide::Counted;
@@ -28,6 +32,10 @@ const TAGS_DELAY: Duration = Duration::from_millis(5);
 /// How long a client waits for a member whose answer it can do without.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// How far a timestamp may be above the k-th highest. Each write in flight adds one at most, so only a liar's is
+/// further ahead. Members compare timestamps with nanoseconds, so a liar can delay a write by a millisecond.
+const MAX_LEAD: u64 = 1 << 20;
+
 /// The acknowledgements of one entry, each with its member's position.
 type Acknowledgements = Vec<(Position, Vec<Tag>)>;
 
@@ -36,7 +44,10 @@ pub(crate) struct State {
     /// A record in which the log is open.
     pub volume: Verified<Volume>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
-    lacks_room: Cell<bool>,
+    /// The latest attachment of which a read has found an entry.
+    pub latest_author: Cell<AttachmentId>,
+    /// Since when a request has needed the log to be closed.
+    pub close_needed_at: Cell<Option<Time>>,
     changed: Signal,
 }
 
@@ -52,7 +63,8 @@ impl SharedLog {
             session: session.clone(),
             volume: session.volume(),
             unsent_tags: RefCell::default(),
-            lacks_room: Cell::new(false),
+            latest_author: Cell::default(),
+            close_needed_at: Cell::new(None),
             changed: Signal::default(),
         }))
     }
@@ -86,20 +98,26 @@ impl SharedLog {
     }
 
     /// Notes that a request cannot go on in this log.
-    pub fn note_lack_of_room(&self) {
-        self.0.lacks_room.set(true);
+    pub fn ask_for_close(&self) {
+        let now = self.0.session.context().now();
+        self.0.close_needed_at.update(|at| at.or(Some(now)));
         self.0.changed.notify();
     }
 
-    /// Ends once a request has lacked room, so that the log should be closed.
-    pub async fn until_full(&self) {
-        self.0.changed.until(|| self.0.lacks_room.get()).await;
+    /// Ends once a request needs the log to be closed.
+    pub async fn until_close_is_needed(&self) {
+        self.0
+            .changed
+            .until(|| self.0.close_needed_at.get().is_some())
+            .await;
     }
 
     /// The first round of a write, which gives its timestamp.
     ///
-    /// Whatever has ended is held by k correct members of any quorum, so the k-th highest timestamp is
-    /// high enough. A higher one may come from a liar or a fast clock, and the others would refuse it.
+    /// Whatever has ended is held by k correct members of any quorum, so the k-th highest timestamp covers that.
+    /// But a dead writer's entry can count though only one correct member of the quorum has it, and must not land
+    /// on this write. So a higher timestamp is believed too, if a writer has signed it. One that is far ahead comes
+    /// from a lying writer, and the members might refuse the next.
     pub async fn next_time(&self) -> u64 {
         mutant!(skips_first_round => return self.0.session.context().now().as_nanos() as u64);
         let (code, mut round) = (self.code(), self.0.session.round(Priority::Guest));
@@ -109,17 +127,27 @@ impl SharedLog {
         let mut times = Vec::with_capacity(code.quorum());
         while times.len() < code.quorum() - usize::from(mutant!(few_times)) {
             match round.next().await.result {
-                Ok(Reply::Time(time)) => times.push(time),
+                Ok(Reply::Time(time, proof)) => times.push((time, proof)),
                 _ => round.reject(),
             }
         }
 
-        times.sort_unstable_by(|a, b| b.cmp(a));
+        times.sort_unstable_by_key(|(time, _)| std::cmp::Reverse(*time));
         let rank = code.data() - 1;
         mutant!(highest_time => let rank = 0);
         mutant!(second_highest_time => let rank = code.faults());
         mutant!(low_time => let rank = code.data());
-        times[rank].saturating_add(1)
+        let ended = times[rank].0;
+        let is_believed = |number: u64, &(digest, ref author): &(_, Author)| {
+            let name = EntryName { number, digest };
+            number > ended
+                && (number - ended <= MAX_LEAD || mutant!(any_signed_time))
+                && replica::is_signed(&self.0.session, self.volume(), author, name)
+                && !mutant!(ignores_signed_times)
+        };
+        let believed = (times.iter())
+            .find(|(time, proof)| proof.as_ref().is_some_and(|it| is_believed(*time, it)));
+        believed.map_or(ended, |(time, _)| *time).saturating_add(1)
     }
 
     /// The second round of a write. It ends when q members have the entry on their disks.
@@ -210,7 +238,7 @@ impl SharedLog {
                     if full.count_ones() as usize > code.faults()
                         || context.now() > began + PATIENCE
                     {
-                        self.note_lack_of_room();
+                        self.ask_for_close();
                     }
                 }
                 _ => round.reject(),

@@ -1,9 +1,14 @@
 //! Reading a shared log.
 //!
 //! The reader asks all members for each sector's highest entry, and takes q answers. Whatever has ended
-//! is held by k of them, so the k-th highest is the sector's *candidate*. If all q name it, the reader is
-//! done in one round. Otherwise the decision rule says whether the candidate counts. One that does is
+//! is held by k of them, so the sector's *candidate* is at least the k-th highest. If all q name it, the reader
+//! is done in one round. Otherwise the decision rule says whether the candidate counts. One that does is
 //! written back, and below one that does not the reader asks again.
+//!
+//! That is linearizable, but a dead writer's half-stored entry could count later, after a survivor has read what
+//! lies below it. One correct member of the quorum has any such entry. So a *wary* reader takes the highest signed
+//! entry as its candidate, and passes over one only if q members deny it. Any other is *in doubt*. The reader
+//! asks about that until its writer has stored it, or else has the log closed, which decides it for good.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,9 +17,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stonework_map::{LogCode, Misbehaviour, Position, ServerId};
+use stonework_map::{AttachmentId, LogCode, LogId, Misbehaviour, Position, ServerId};
 use stonework_mutant::mutant;
-use stonework_wire::{Ask, EntryKind, Named, Replica, Reply};
+use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply};
 
 use crate::decide::{Asker, Counted, Inquiry, Overtaken, Tally};
 use crate::{SharedLog, replica};
@@ -23,6 +28,25 @@ use crate::{SharedLog, replica};
 /// attempt, so that a liar cannot keep a reader from hearing slow members.
 const FIRST_PATIENCE: Duration = Duration::from_millis(5);
 const LAST_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long an entry may be in doubt before its reader has the log closed.
+const MAX_DOUBT: Duration = Duration::from_secs(1);
+
+/// Reads must go on without a manager. So once a close has not begun for this long, a reader passes over the entries
+/// that are in doubt. One of them may then count later, which is still linearizable.
+const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(3);
+
+/// A lying writer and a lying member can show signed entries without end, so a reader has the log closed
+/// once it has passed over so many in one sector.
+const MAX_WARY_STEPS: usize = 16;
+
+/// One request's wariness, which lasts until a log is closed in which it has had a doubt. Every later log is
+/// younger than the request, and so has no entry of a writer that had died before. A liar that leaves entries
+/// in doubt thus costs a request one close at most.
+#[derive(Default)]
+pub struct Wariness {
+    doubted_in: Cell<Option<LogId>>,
+}
 
 /// What a shared log says about the first of some sectors.
 #[derive(Debug)]
@@ -40,17 +64,28 @@ pub struct Reading {
 
 impl SharedLog {
     /// Reads sectors, of which there is at least one.
-    pub async fn read(&self, sectors: Range<u64>, wants_data: bool) -> Reading {
+    pub async fn read(
+        &self,
+        sectors: Range<u64>,
+        wants_data: bool,
+        wariness: Option<&Wariness>,
+    ) -> Reading {
+        let wariness = wariness.filter(|it| {
+            let has_outlasted_a_log = it
+                .doubted_in
+                .get()
+                .is_some_and(|log| log < self.volume().log.id);
+            (!has_outlasted_a_log || mutant!(wary_for_ever)) && !mutant!(never_wary)
+        });
         let (mut patience, mut restarts) = (FIRST_PATIENCE, 0);
         loop {
             let attempt = Attempt {
                 log: self,
-                inquiry: Inquiry {
-                    session: &self.0.session,
-                    volume: self.volume(),
-                    asker: Asker::Reader(patience),
-                },
+                inquiry: self.inquiry(patience),
+                patience,
+                latest_author: self.0.latest_author.get(),
                 wants_data,
+                wariness,
                 end: Cell::new(sectors.end),
                 entries: RefCell::default(),
             };
@@ -63,6 +98,14 @@ impl SharedLog {
             }
             patience = (patience * 2).min(LAST_PATIENCE);
             restarts += 2;
+        }
+    }
+
+    fn inquiry(&self, patience: Duration) -> Inquiry<'_> {
+        Inquiry {
+            session: &self.0.session,
+            volume: self.volume(),
+            asker: Asker::Reader(patience),
         }
     }
 }
@@ -81,7 +124,11 @@ struct Witness {
 struct Attempt<'a> {
     log: &'a SharedLog,
     inquiry: Inquiry<'a>,
+    patience: Duration,
+    /// The latest attachment that was known when the attempt began.
+    latest_author: AttachmentId,
     wants_data: bool,
+    wariness: Option<&'a Wariness>,
     /// No quorum has spoken of the sectors from here on.
     end: Cell<u64>,
     entries: RefCell<BTreeMap<Named, Bytes>>,
@@ -90,8 +137,12 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     /// Gives the round trips. Liars can make a descent thousands of steps long, so it is a loop.
     async fn run(&self, sectors: Range<u64>) -> Result<u32, Overtaken> {
-        let (mut questions, mut rounds) = (vec![(sectors, None)], 0);
+        let (mut questions, mut rounds, mut depth) = (vec![(sectors, None)], 0, 0);
         while !questions.is_empty() {
+            if depth == MAX_WARY_STEPS && self.note_doubt() {
+                self.log.ask_for_close();
+            }
+            depth += 1;
             let steps =
                 try_join_all(questions.drain(..).map(|question| self.step(question))).await?;
             rounds += steps.iter().map(|(_, rounds)| *rounds).max().unwrap_or(0);
@@ -104,9 +155,14 @@ impl Attempt<'_> {
     async fn step(&self, (sectors, below): Question) -> Result<(Vec<Question>, u32), Overtaken> {
         let witnesses = self.ask(sectors.clone(), below).await?;
         let sectors = sectors.start..sectors.end.min(self.end.get());
-        let candidates = candidates(self.inquiry.code(), &witnesses, sectors);
-        let verdicts =
-            try_join_all(candidates.keys().map(|&one| self.settle(one, &witnesses))).await?;
+        let mut checked = BTreeMap::new();
+        let is_signed = |named: &Named| {
+            let check = || self.is_signed(named, &witnesses);
+            self.wariness.is_some() && *checked.entry(*named).or_insert_with(check)
+        };
+        let candidates = candidates(self.inquiry.code(), &witnesses, sectors, is_signed);
+        let settle = |&candidate| self.settle(candidate, &witnesses, below.is_some());
+        let verdicts = try_join_all(candidates.keys().map(settle)).await?;
 
         let (mut questions, mut most_rounds) = (Vec::new(), 0);
         for ((candidate, runs), (counts, rounds)) in candidates.into_iter().zip(verdicts) {
@@ -170,6 +226,7 @@ impl Attempt<'_> {
         &self,
         candidate: Named,
         witnesses: &[Witness],
+        has_descended: bool,
     ) -> Result<(bool, u32), Overtaken> {
         if !self.wants_data && !candidate.sectors.is_trim {
             self.entries.borrow_mut().insert(candidate, Bytes::new());
@@ -180,13 +237,11 @@ impl Attempt<'_> {
         let needed = self.inquiry.code().quorum() - usize::from(mutant!(few_agree));
         let is_agreed = witnesses.iter().filter(names_it).count() >= needed;
 
-        let (mut tally, mut rounds) = (Tally::new(candidate.name, !is_agreed), 0);
-        let mut counted = self.take_enclosed(&mut tally, candidate, witnesses);
-        if counted.is_none() {
-            let question = self.log.body(Ask::Fetch(candidate));
-            counted = self.inquiry.decide(tally, question).await?;
-            rounds += 1;
-        }
+        let mut tally = Tally::new(candidate.name, !is_agreed || has_descended);
+        let (counted, mut rounds) = match self.take_enclosed(&mut tally, candidate, witnesses) {
+            None => self.fetch(tally, candidate).await?,
+            counted => (counted, 0),
+        };
 
         // A liar may have named a true entry for sectors that it does not have.
         let is_as_named =
@@ -194,12 +249,71 @@ impl Attempt<'_> {
         let Some(counted) = counted.filter(is_as_named) else {
             return Ok((false, rounds));
         };
+        if let Some(author) = &counted.author {
+            self.require_known(author)?;
+        }
         if !is_agreed && !mutant!(no_write_back) {
             self.log.write_back(&counted).await;
             rounds += 1;
         }
         self.entries.borrow_mut().insert(candidate, counted.payload);
         Ok((true, rounds))
+    }
+
+    /// Applies the decision rule, and if the reader is wary, again and again while the entry is in doubt.
+    /// Also gives the round trips.
+    async fn fetch(
+        &self,
+        mut tally: Tally,
+        named: Named,
+    ) -> Result<(Option<Counted>, u32), Overtaken> {
+        let (context, code) = (self.inquiry.session.context(), self.inquiry.code());
+        let (mut patience, mut doubted_at, mut rounds) = (self.patience, None, 0);
+        loop {
+            let question = self.log.body(Ask::Fetch(named));
+            let counted = self
+                .log
+                .inquiry(patience)
+                .decide(&mut tally, question)
+                .await?;
+            rounds += 1;
+            let is_close_overdue = (self.log.0.close_needed_at.get())
+                .is_some_and(|since| context.now() >= since + MAX_WAIT_FOR_CLOSE);
+            let is_in_doubt = counted.is_none() && !tally.is_refuted(code) && !is_close_overdue;
+            if !(is_in_doubt && self.note_doubt()) {
+                return Ok((counted, rounds));
+            }
+
+            if context.now() >= *doubted_at.get_or_insert(context.now()) + MAX_DOUBT {
+                self.log.ask_for_close();
+            }
+            patience = (patience * 2).min(MAX_DOUBT / 4).max(self.patience);
+        }
+    }
+
+    /// Gives whether the reader is wary.
+    fn note_doubt(&self) -> bool {
+        let log = Some(self.log.volume().log.id);
+        self.wariness.inspect(|it| it.doubted_in.set(log)).is_some()
+    }
+
+    /// A liar chooses its timestamp, so late answers may show its entry and miss a higher one that ended before the
+    /// liar was even attached. That cannot be if the liar was attached before this attempt began. Attachments are
+    /// numbered in order, so the reader starts again whenever it meets a later one than it knew.
+    fn require_known(&self, author: &Author) -> Result<(), Overtaken> {
+        let attachment = author.grant.claim().attachment;
+        (self.log.0.latest_author).update(|latest| latest.max(attachment));
+        let is_known = attachment <= self.latest_author || mutant!(trusts_newcomers);
+        is_known.then_some(()).ok_or(Overtaken)
+    }
+
+    /// Whether a witness has enclosed the entry with its writer's signature.
+    fn is_signed(&self, named: &Named, witnesses: &[Witness]) -> bool {
+        let Inquiry {
+            session, volume, ..
+        } = self.inquiry;
+        let mut replicas = witnesses.iter().filter_map(|it| it.enclosed.get(named));
+        replicas.any(|(it, _)| replica::is_signed(session, volume, &it.author, named.name))
     }
 
     fn take_enclosed(
@@ -234,13 +348,15 @@ fn unpack(
     replicas.into_iter().map_while(with_fragments).collect()
 }
 
-/// Each entry that is the k-th highest of some of the sectors, with those sectors.
+/// Each entry that is the candidate of some of the sectors, with those sectors. That is the (f+1)-th highest, which
+/// liars cannot raise above what a correct member has, unless a higher one is signed.
 fn candidates(
     code: LogCode,
     witnesses: &[Witness],
     sectors: Range<u64>,
+    mut is_signed: impl FnMut(&Named) -> bool,
 ) -> BTreeMap<Named, Vec<Range<u64>>> {
-    let rank = code.data() - 1;
+    let rank = code.faults();
     mutant!(highest_candidate => let rank = 0);
     mutant!(low_candidate => let rank = code.data());
 
@@ -263,7 +379,10 @@ fn candidates(
     for &[start, end] in cuts.array_windows() {
         let mut highest: Vec<_> = claims.iter().filter_map(|tops| tops.at(start)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
-        if let Some(&&candidate) = highest.get(rank) {
+        let vouched = highest.get(rank).copied();
+        let mut higher = highest.into_iter().take_while(|&it| Some(it) > vouched);
+        let signed = higher.find(|it| is_signed(it) && !mutant!(low_candidate));
+        if let Some(&candidate) = signed.or(vouched) {
             let runs = candidates.entry(candidate).or_default();
             match runs.last_mut() {
                 Some(last) if last.end == start => last.end = end,

@@ -46,12 +46,6 @@ impl Registers {
         self.held.keys()
     }
 
-    pub fn highest_time(&self) -> u64 {
-        self.held
-            .last_key_value()
-            .map_or(0, |(name, _)| name.number)
-    }
-
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

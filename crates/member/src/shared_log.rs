@@ -17,7 +17,7 @@ use stonework_map::{Misbehaviour, Position, Volume, VolumeId};
 use stonework_mutant::mutant;
 use stonework_storage::{Change, Key, Storage};
 use stonework_task::Time;
-use stonework_wire::{Ask, EntryName, Named, Refusal, Replica, Reply, Tag};
+use stonework_wire::{Ask, Author, EntryName, Named, Refusal, Replica, Reply, Tag};
 use subtle::ConstantTimeEq;
 
 use crate::call::Call;
@@ -40,6 +40,8 @@ const LOAD_WINDOW: usize = 64;
 pub struct SharedLog {
     volume: VolumeId,
     registers: Registers,
+    /// The entry with the highest timestamp, and its writer.
+    latest: Option<(EntryName, Author)>,
     /// The entries whose rows could not be read at the start. Nothing tells which sectors they have, so
     /// the member says nothing more to clients. A closer is told of them, and gets no denial.
     unreadable: BTreeSet<EntryName>,
@@ -54,6 +56,7 @@ impl SharedLog {
         Self {
             volume,
             registers: Registers::default(),
+            latest: None,
             unreadable: BTreeSet::new(),
             proven: VecDeque::new(),
             tag_keys: OnceCell::new(),
@@ -72,6 +75,7 @@ impl SharedLog {
         while let Some((key, row)) = entries.next().await {
             let held = row.and_then(|(replica, fragments)| {
                 let sectors = replica::named(&replica)?.sectors;
+                log.note_time(name_of(key), &replica.author);
                 Some(Held {
                     sectors,
                     charge: shared_charge(record, sectors, replica.positions.len()),
@@ -139,7 +143,12 @@ impl SharedLog {
         self.collect_due(host);
 
         match ask {
-            Ask::Time => Ok(Answer::Now(Reply::Time(self.registers.highest_time()))),
+            Ask::Time => Ok(Answer::Now(match self.latest.clone() {
+                Some((name, author)) => {
+                    Reply::Time(name.number, Some((name.digest, author).into()))
+                }
+                None => Reply::Time(0, None),
+            })),
             Ask::Store {
                 replica,
                 is_write_back,
@@ -208,6 +217,7 @@ impl SharedLog {
                 }
                 check(host, call, position, &replica, name, &fragments)?;
                 self.registers.insert(name, held);
+                self.note_time(name, &replica.author);
                 let head = rows::encode(&replica);
                 let row = Change::Put(self.key(Table::Shared, &name), head, fragments);
                 host.storage.apply(vec![row]);
@@ -217,6 +227,16 @@ impl SharedLog {
         let keys = (0..).zip(self.tag_keys(host, record));
         let tags = keys.map(|(to, key)| key.tag(record, position, to, name));
         Ok(Answer::OnceDurable(Reply::Tags(tags.collect())))
+    }
+
+    fn note_time(&mut self, name: EntryName, author: &Author) {
+        if self
+            .latest
+            .as_ref()
+            .is_none_or(|(latest, _)| *latest < name)
+        {
+            self.latest = Some((name, author.clone()));
+        }
     }
 
     /// A writer may take only as much as it leaves free. So a hoarder gets half of the room at most, and

@@ -517,6 +517,7 @@ impl State {
     }
 
     async fn look(&self, request: Request) -> Result<Reply, Error> {
+        let wariness = &stonework_log::Wariness::default();
         loop {
             let outcome = match self.way().await {
                 Way::Sole(holder) => {
@@ -525,9 +526,11 @@ impl State {
                 Way::Shared(log) => {
                     let look = async {
                         match request {
-                            Request::Read { .. } => self.sharer.read(&log, request.bytes()).await,
+                            Request::Read { .. } => {
+                                self.sharer.read(&log, request.bytes(), wariness).await
+                            }
                             Request::Difference { .. } => Err(Error::Refused),
-                            _ => Ok(self.sharer.status(&log, request.bytes()).await),
+                            _ => Ok(self.sharer.status(&log, request.bytes(), wariness).await),
                         }
                     };
                     self.sharer.while_open(&log, look).await

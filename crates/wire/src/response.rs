@@ -5,7 +5,7 @@ use bytes::Bytes;
 use stonework_map::{CatalogRoot, Digest, Pinned, Proposal, SeatSignature, Signed, Volume};
 use stonework_seal::EntrySeal;
 
-use crate::{BadMessage, EntryHeader, EntryName, Named, Replica, Tag, frame};
+use crate::{Author, BadMessage, EntryHeader, EntryName, Named, Replica, Tag, frame};
 
 /// The answer to one request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,8 +56,8 @@ pub enum Reply {
         volume: Box<Signed<Volume>>,
         proposal: Option<Box<Signed<Proposal>>>,
     },
-    /// The highest timestamp in a shared log, or 0.
-    Time(u64),
+    /// The highest timestamp in a shared log, or 0, with the proof that a writer has taken it.
+    Time(u64, Option<Box<(Digest, Author)>>),
     /// The member has the shared entry, or higher ones in its place. There is a tag for each member.
     Tags(Vec<Tag>),
     /// The entries that are the highest of some sector below `end`, in ascending order. The payload has

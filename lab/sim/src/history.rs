@@ -61,8 +61,6 @@ struct Call {
 pub struct History {
     clock: u64,
     calls: Vec<Call>,
-    /// The calls that are liars' writes, each with the time of its liar's attachment.
-    undated: Vec<(usize, u64)>,
     era_ends: Vec<u64>,
     eras: BTreeMap<NodeId, usize>,
 }
@@ -110,7 +108,6 @@ impl History {
     ) {
         let write = self.begin_write(node, sectors, value);
         self.calls[write].times.start = since;
-        self.undated.push((write, since));
     }
 
     pub fn acknowledge(&mut self, write: usize) {
@@ -141,19 +138,6 @@ impl History {
         values: &[Value],
         times: Range<u64>,
     ) {
-        // A liar chooses its timestamp, so a read that was under way when it was attached may find its
-        // entry below a write that has ended meanwhile.
-        for &(write, _) in self
-            .undated
-            .iter()
-            .filter(|(_, since)| times.contains(since))
-        {
-            let call = &mut self.calls[write];
-            if matches!(call.action, Action::Attempt(value) if values.contains(&value)) {
-                call.times.start = call.times.start.min(times.start);
-            }
-        }
-
         let mut start = first_sector;
         for run in values.chunk_by(|left, right| left == right) {
             let sectors = start..start + run.len() as u64;

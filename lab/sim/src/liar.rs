@@ -87,7 +87,7 @@ impl Lie {
                 ),
                 Self::Deny | Self::Boast,
             ) => return None,
-            (Ok(Reply::Highest { .. } | Reply::Time(_)), Self::Deny) => return None,
+            (Ok(Reply::Highest { .. } | Reply::Time(..)), Self::Deny) => return None,
             (Ok(Reply::Entries(_)) | Ok(Reply::Done), Self::Deny) => return None,
             (Ok(_), Self::Corrupt) if !response.payload.is_empty() => {
                 let mut payload = response.payload.to_vec();

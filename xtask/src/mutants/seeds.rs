@@ -27,7 +27,7 @@ const CORE_MUTANTS: &[&str] = &[
     "any_commit_drains", "former_signs_on", "counts_signers", "few_reports", "stale_reports",
     "all_must_report", "low_time", "few_names", "few_agree", "low_candidate", "no_descent",
     "short_write_back", "fenced_answers", "junk_passed_over", "highest_time", "second_highest_time",
-    "no_clock", "highest_candidate", "fragments_only", "few_tags", "denies_superseded",
+    "no_clock", "highest_candidate", "fragments_only", "few_tags", "never_wary", "ignores_signed_times",
     "names_below_floor", "always_retries", "never_retries", "holder_retries", "relearns_from_group",
     "no_promise", "trusts_proposal", "acts_on_proposal", "few_stores", "few_relearned",
     "fence_unstored", "detached_has_no_log", "admit_all", "admit_running_position",

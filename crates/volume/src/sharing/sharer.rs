@@ -11,8 +11,8 @@ use futures::FutureExt;
 use futures::future::{join, join_all, maybe_done, try_join_all};
 use futures::lock::Mutex;
 use stonework_index::Stamp;
-use stonework_log::SharedLog;
 use stonework_log::replica::BLOCK_SECTORS;
+use stonework_log::{SharedLog, Wariness};
 use stonework_map::{BLOCK_BYTES, Mode, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, first};
@@ -174,7 +174,7 @@ impl Sharer {
                 futile_closes = manager.backoff();
             }
             let retire = async {
-                first(log.until_full(), self.has_trimmed_much(&log)).await;
+                first(log.until_close_is_needed(), self.has_trimmed_much(&log)).await;
                 if log.entry_sectors() == 0 {
                     futile_closes.pause().await;
                 }
@@ -206,7 +206,7 @@ impl Sharer {
 
     /// Has the log closed, and ends when that has begun.
     pub async fn retire(&self, log: &SharedLog) {
-        log.note_lack_of_room();
+        log.ask_for_close();
         self.closed(log).await;
     }
 
@@ -218,13 +218,18 @@ impl Sharer {
     }
 
     /// Reads a range that is not empty.
-    pub async fn read(&self, log: &SharedLog, bytes: Range<u64>) -> Result<Reply, Error> {
+    pub async fn read(
+        &self,
+        log: &SharedLog,
+        bytes: Range<u64>,
+        wariness: &Wariness,
+    ) -> Result<Reply, Error> {
         let blocks = blocks_of(&bytes);
         // No cut falls within a block of the size that the volume reads atomically.
         let lots = blocks.start / READ_BLOCKS..blocks.end.div_ceil(READ_BLOCKS);
         let within =
             |lot: u64| blocks.start.max(lot * READ_BLOCKS)..blocks.end.min((lot + 1) * READ_BLOCKS);
-        let loads = lots.map(|lot| self.load(log, within(lot)));
+        let loads = lots.map(|lot| self.load(log, within(lot), Some(wariness)));
         let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
         Ok(reply_of(
             bytes,
@@ -234,10 +239,10 @@ impl Sharer {
     }
 
     /// Tells holes from data, from the start of a range that is not empty.
-    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>) -> Reply {
+    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>, wariness: &Wariness) -> Reply {
         let blocks = blocks_of(&bytes);
         let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
-        spans_of(self.locate(log, blocks).await, bytes)
+        spans_of(self.locate(log, blocks, Some(wariness)).await, bytes)
     }
 
     /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
@@ -361,14 +366,18 @@ impl Sharer {
         for block in edges(&change.sectors) {
             let found = locate_committed(&self.committer, block..block + 1).await;
             if found.iter().any(|extent| extent.place == Place::Invalid) {
-                self.load(log, block..block + 1).await?;
+                self.load(log, block..block + 1, None).await?;
             }
         }
 
         let mut blocks = touched(&change.sectors);
         let is_kept = |extent: &Extent| extent.place.is_kept(log.volume());
         let copies_kept_unit = !cut_costly_trim(log, change).is_empty()
-            && self.locate(log, blocks.clone()).await.iter().any(is_kept);
+            && self
+                .locate(log, blocks.clone(), None)
+                .await
+                .iter()
+                .any(is_kept);
         let (has_room, is_trim) = (log.entry_sectors() > 0, change.data.is_none());
         if has_room && takes_new_blocks(log) {
             return Ok(Room::Enough);
@@ -381,7 +390,7 @@ impl Sharer {
         // A trim of holes gets no entry here. In a full cluster an empty volume's log has no room at all, and
         // any other has no room for more stamps than its data can bring.
         while !blocks.is_empty() {
-            for extent in self.locate(log, blocks.clone()).await {
+            for extent in self.locate(log, blocks.clone(), None).await {
                 // An invalid or a kept block of the last commit frees no space, but a trim still changes it.
                 let is_new = extent.place == Place::Invalid && extent.number == 0
                     || extent.place.is_kept(log.volume());
@@ -402,10 +411,15 @@ impl Sharer {
 
     /// At most [`READ_BLOCKS`] blocks laid end to end, and the round trips. The last commit is read beside
     /// the log, since most blocks have no entry.
-    async fn load(&self, log: &SharedLog, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
+    async fn load(
+        &self,
+        log: &SharedLog,
+        blocks: Range<u64>,
+        wariness: Option<&Wariness>,
+    ) -> Result<(Vec<Bytes>, u32), Error> {
         let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
         let meanwhile = committed.as_mut().then(|()| pending());
-        let reading = first(log.read(sectors_of(&blocks), true), meanwhile).await;
+        let reading = first(log.read(sectors_of(&blocks), true, wariness), meanwhile).await;
         assert_eq!(reading.end, sectors_of(&blocks).end);
 
         let is_unchanged = reading.entries.is_empty();
@@ -437,9 +451,15 @@ impl Sharer {
 
     /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other
     /// place only says that a block may hold data.
-    async fn locate(&self, log: &SharedLog, blocks: Range<u64>) -> Extents {
+    async fn locate(
+        &self,
+        log: &SharedLog,
+        blocks: Range<u64>,
+        wariness: Option<&Wariness>,
+    ) -> Extents {
         let committed = locate_committed(&self.committer, blocks.clone());
-        let (reading, mut found) = join(log.read(sectors_of(&blocks), false), committed).await;
+        let (reading, mut found) =
+            join(log.read(sectors_of(&blocks), false, wariness), committed).await;
 
         let end = (blocks.start + found.blocks()).min(reading.end / BLOCK_SECTORS);
         for (number, named) in (1..).zip(reading.entries.keys()) {

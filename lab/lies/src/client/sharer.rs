@@ -123,7 +123,7 @@ impl<'a> Sharer<'a> {
         let requests = self.log_members().into_iter().map(ask).collect();
         let mut times = Vec::new();
         for answer in self.ask(requests)? {
-            if let Ok(Reply::Time(time)) = answer.result {
+            if let Ok(Reply::Time(time, _)) = answer.result {
                 times.push(time);
             }
         }

@@ -41,6 +41,8 @@ const KINDS: &[fn(&mut Run)] = &[
     registers::close_under_a_write,
     registers::go_on_in_a_closed_log,
     registers::share_with_a_liar,
+    registers::write_after_a_leap,
+    registers::survive_a_sharer,
 ];
 
 pub(crate) fn play(seed: u64) -> Result<(), Violation> {

@@ -19,6 +19,14 @@ fn close(run: &mut Run) {
     run.story.step(Action::Notify);
 }
 
+/// Only a closer passes over an entry that a few members have, and no dead writer repeats it.
+fn close_without(run: &mut Run, writer: NodeId) {
+    run.story.world.kill(writer);
+    run.miss(None, Site::List, Run::front);
+    close(run);
+    run.outwait();
+}
+
 fn collect(run: &mut Run) {
     run.outwait();
     run.story.step(Action::Tidy);
@@ -35,6 +43,9 @@ pub fn read_after_writes(run: &mut Run) {
         run.story.write(writer, 0);
     }
 
+    if run.one_in(3) {
+        close_without(run, writer);
+    }
     for host in others {
         let unheard = run.pick([Run::back, Run::front, Run::front, Run::some]);
         run.miss(host, Site::Name, unheard);
@@ -58,6 +69,9 @@ pub fn read_during_a_write(run: &mut Run) {
     run.story.read(first, 0);
 
     run.corrupt_with(Lie::Deny);
+    if run.one_in(2) {
+        close_without(run, writer);
+    }
     run.miss(second, Site::Name, Run::front);
     run.story.read(second, 0);
 }
@@ -189,4 +203,52 @@ pub fn share_with_a_liar(run: &mut Run) {
         run.change(writer);
         run.story.read(reader, 0);
     }
+}
+
+/// A liar's timestamp is so far ahead that its signature does not make a writer follow it.
+pub fn write_after_a_leap(run: &mut Run) {
+    let [writer, reader] = writers(run);
+    run.miss(None, Site::Append, Run::back);
+    let liar = run.story.join_lying(Role::Writer);
+    let write = FalseWrite {
+        reaches: run.story.positions(run.line.concat()),
+        ..FalseWrite::new(0..8, 1 << 25)
+    };
+    run.story.write_falsely(liar, write);
+    run.story.read(reader, 0);
+
+    run.miss(writer, Site::Name, Run::front);
+    run.story.write(writer, 0);
+    run.story.read(reader, 0);
+}
+
+/// A sharer is powered off amid its changes. The liars hide those from the survivor, and then show them.
+pub fn survive_a_sharer(run: &mut Run) {
+    let [dead, survivor, other] = run.story.writers();
+    run.change(dead);
+    for _ in 0..run.pick([1, 1, 3]) {
+        run.miss(dead, Site::Append, Run::back);
+        run.change(dead);
+    }
+    // Whatever is not held up arrives before the death.
+    run.outwait();
+    run.story.power_off(dead);
+    run.outwait();
+
+    run.corrupt();
+    let unheard = run.miss(survivor, Site::Answer, Run::front);
+    match run.one_in(2) {
+        true => run.change(survivor),
+        false => _ = run.story.read(survivor, 0),
+    }
+    run.outwait();
+
+    run.story.go(unheard);
+    for server in run.line[0].clone() {
+        run.story.world.reform(ServerId(server));
+    }
+    run.miss(other, Site::Name, Run::back);
+    run.story.read(other, 0);
+    close(run);
+    run.outwait();
 }

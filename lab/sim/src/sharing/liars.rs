@@ -37,8 +37,8 @@ impl Lie {
             (Ask::Store { replica, .. }, _) => {
                 knowledge.tags(replica).unwrap_or(Reply::Tags(Vec::new()))
             }
-            (Ask::Time, Self::Deny) => Reply::Time(0),
-            (Ask::Time, Self::Boast | Self::Invent) => Reply::Time(u64::MAX - 1),
+            (Ask::Time, Self::Deny) => Reply::Time(0, None),
+            (Ask::Time, Self::Boast | Self::Invent) => Reply::Time(u64::MAX - 1, None),
             (Ask::Highest { sectors, .. }, Self::Deny) => highest(Vec::new(), sectors),
             (Ask::Highest { sectors, below, .. }, Self::Boast | Self::Invent) => {
                 let (number, salt) = if self == Self::Boast {

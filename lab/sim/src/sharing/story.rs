@@ -43,6 +43,13 @@ impl Story {
         (0..3).for_each(|_| self.step(Action::Notify));
     }
 
+    /// Kills a host without detaching it, as a cluster file system does. Its writes have taken effect by now, or
+    /// never will.
+    pub fn power_off(&mut self, node: NodeId) {
+        self.world.kill(node);
+        (self.world.judge.borrow_mut().history).end_attempts(|it| it == node);
+    }
+
     /// Has a lying sharer send an entry.
     pub fn write_falsely(&mut self, liar: NodeId, write: FalseWrite) {
         (self.world.write_falsely(liar, write)).expect("the host is a liar");

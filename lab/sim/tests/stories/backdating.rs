@@ -11,9 +11,7 @@ fn data_of(read: Call) -> Bytes {
     }
 }
 
-/// An open bug, which the judge lets pass: it dates a liar's write from the start of a read that returns it.
 #[test]
-#[should_panic(expected = "only the slow read has seen the liar's write")]
 fn a_slow_read_returns_no_write_of_a_liar_that_later_reads_miss() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
@@ -41,7 +39,7 @@ fn a_slow_read_returns_no_write_of_a_liar_that_later_reads_miss() {
         let (slow, later) = (data_of(slow), data_of(story.read(reader, 0)));
         assert!(
             [old, new, later].contains(&slow),
-            "only the slow read has seen the liar's write"
+            "a promise is broken: Wrong: only the slow read has seen the liar's write"
         );
     });
 }

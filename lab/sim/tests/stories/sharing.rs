@@ -36,15 +36,27 @@ pub fn close(story: &mut Story) {
     story.step(Action::Notify);
 }
 
+/// A reader would wait for the member that this closer does not hear.
+fn close_without(story: &mut Story, unheard: u32) {
+    story.hold(Site::List, [unheard]);
+    close(story);
+    story.wait(3);
+}
+
 #[test]
 fn a_shared_write_that_three_correct_members_have_is_not_acknowledged() {
-    Story::tell(|story| {
-        let [writer, reader] = story.writers();
-        story.corrupt(0, Lie::Deny);
-        story.hold_for(writer, Site::Append, [1, 5]);
-        story.write(writer, 0);
-        read_without(story, reader, [4]);
-    });
+    for closes in [false, true] {
+        Story::tell(|story| {
+            let [writer, reader] = story.writers();
+            story.corrupt(0, Lie::Deny);
+            story.hold_for(writer, Site::Append, [1, 5]);
+            story.write(writer, 0);
+            if closes {
+                close_without(story, 4);
+            }
+            read_without(story, reader, [4]);
+        });
+    }
 }
 
 #[test]
@@ -66,6 +78,23 @@ fn a_writer_takes_the_third_highest_of_five_timestamps() {
             write_to_a_bare_quorum(story, first);
             story.hold_for(second, Site::Name, unheard.clone());
             story.write(second, 0);
+            story.read(reader, 0);
+        });
+    }
+}
+
+#[test]
+fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
+    for unheard in [3..5, 4..5] {
+        Story::tell(|story| {
+            let [writer, reader] = story.writers();
+            story.corrupt(0, Lie::Deny);
+            story.hold(Site::Append, [5]);
+            let liar = story.join_lying(Role::Writer);
+            story.write_falsely(liar, FalseWrite::new(0..8, 1 << 25));
+            assert!(story.read(reader, 0).is_done());
+            story.hold_for(writer, Site::Name, unheard.clone());
+            story.write(writer, 0);
             story.read(reader, 0);
         });
     }
@@ -115,11 +144,24 @@ fn a_liar_that_names_one_invention_after_another_does_not_detain_a_reader() {
 fn a_reader_goes_on_below_an_entry_that_does_not_count() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
+        story.write(writer, 0);
+        story.hold_for(writer, Site::Append, 1..6);
+        story.write(writer, 0);
+        let read = read_without(story, reader, [5]);
+        story.must_succeed(read);
+    });
+}
+
+#[test]
+fn a_reader_has_the_log_closed_for_an_entry_that_only_a_liar_could_make_count() {
+    Story::tell(|story| {
+        let [writer, reader] = story.writers();
         story.corrupt(0, Lie::Corrupt);
         story.write(writer, 0);
         story.hold_for(writer, Site::Append, 3..6);
         story.write(writer, 0);
         let read = read_without(story, reader, [5]);
+        story.wait(2);
         story.must_succeed(read);
     });
 }
@@ -135,6 +177,8 @@ fn a_reader_returns_an_entry_only_once_five_members_have_it() {
 
         story.corrupt(0, Lie::Deny);
         read_without(story, second, [3]);
+        story.world.kill(writer);
+        close_without(story, 3);
     });
 }
 
@@ -209,7 +253,7 @@ fn an_entry_stays_until_all_its_sectors_are_overwritten() {
 
 #[test]
 fn an_entry_needs_five_true_tags_to_supersede_another() {
-    for forges_tags in [false, true] {
+    for (forges_tags, closes) in [(false, false), (true, false), (false, true), (true, true)] {
         Story::tell(|story| {
             let [writer, reader] = story.writers();
             story.corrupt(0, Lie::Deny);
@@ -224,6 +268,10 @@ fn an_entry_needs_five_true_tags_to_supersede_another() {
             story.write_falsely(liar, write);
             collect(story);
 
+            if closes {
+                close_without(story, 3);
+                story.step(Action::Notify);
+            }
             let read = read_without(story, reader, [3]);
             story.must_succeed(read);
         });
@@ -252,14 +300,35 @@ fn a_member_does_not_deny_to_a_reader_what_it_has_collected() {
     });
 }
 
+/// Such denials would leave the entry in doubt.
+#[test]
+fn a_reader_starts_again_once_most_members_have_collected_its_candidate() {
+    Story::tell(|story| {
+        let [first, second, reader] = story.writers();
+        story.step(Action::Outage);
+        let rest = story.hold_for(first, Site::Append, 2..6);
+        story.write(first, 0);
+        story.hold_for(reader, Site::Fetch, [2]);
+        let fetches = story.hold_for(reader, Site::Fetch, 0..6);
+        let read = story.read(reader, 0);
+        story.go(rest);
+
+        story.hold_for(second, Site::Collect, 0..3);
+        story.write(second, 0);
+        story.wait(BEYOND_THE_GRACE);
+        story.go(fetches);
+        story.must_succeed(read);
+    });
+}
+
 #[test]
 fn a_reader_does_not_fall_through_the_gap_that_collection_has_left() {
-    for restarts in [false, true] {
+    for (restarts, reached) in [(false, 1), (true, 1), (false, 3), (true, 3)] {
         Story::tell(|story| {
             let [first, second, reader] = story.writers();
             story.corrupt(0, Lie::Corrupt);
             story.write(first, 0);
-            story.hold_for(second, Site::Append, 3..6);
+            story.hold_for(second, Site::Append, reached..6);
             story.write(second, 0);
 
             let fetches = story.hold_for(reader, Site::Fetch, 0..6);
