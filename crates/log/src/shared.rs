@@ -138,12 +138,12 @@ impl SharedLog {
         mutant!(second_highest_time => let rank = code.faults());
         mutant!(low_time => let rank = code.data());
         let ended = times[rank].0;
+        mutant!(ignores_signed_times => return ended.saturating_add(1));
         let is_believed = |number: u64, &(digest, ref author): &(_, Author)| {
             let name = EntryName { number, digest };
             number > ended
                 && (number - ended <= MAX_LEAD || mutant!(any_signed_time))
                 && replica::is_signed(&self.0.session, self.volume(), author, name)
-                && !mutant!(ignores_signed_times)
         };
         let believed = (times.iter())
             .find(|(time, proof)| proof.as_ref().is_some_and(|it| is_believed(*time, it)));

@@ -75,8 +75,9 @@ impl SharedLog {
                 .doubted_in
                 .get()
                 .is_some_and(|log| log < self.volume().log.id);
-            (!has_outlasted_a_log || mutant!(wary_for_ever)) && !mutant!(never_wary)
+            !has_outlasted_a_log || mutant!(wary_for_ever)
         });
+        mutant!(never_wary => let wariness = None);
         let (mut patience, mut restarts) = (FIRST_PATIENCE, 0);
         loop {
             let attempt = Attempt {
