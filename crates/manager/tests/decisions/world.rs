@@ -1,5 +1,7 @@
-//! A whole cluster on one thread, in which messages take no time. Every record that the manager signs is
-//! checked against the rules.
+//! A whole cluster on one thread, in which messages take no time unless they are made [late]. Every record
+//! that the manager signs is checked against the rules.
+
+mod late;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -72,6 +74,7 @@ pub struct Server {
     /// How long its disk takes to make anything durable.
     pub disk_delay: Duration,
     pub revocations: Revocations,
+    held_requests: Option<Vec<stonework_wire::Request>>,
     durable_at: Option<Instant>,
     enrolment: Option<Signed<Enrolment>>,
     id: ServerId,
@@ -271,6 +274,7 @@ impl World {
             is_faulty: false,
             disk_delay: Duration::ZERO,
             revocations: Revocations::default(),
+            held_requests: None,
             durable_at: None,
             enrolment: None,
             id: view.id,
@@ -470,6 +474,7 @@ impl World {
         self.now += SECOND;
         self.manager.start_on(copy, provenance, self.now);
         self.steward = (self.new_driver(), Steward::default());
+        self.callers.retain(|_, it| *it != Caller::Steward);
         for waiter in std::mem::take(&mut self.waiters).into_values() {
             if let Waiter::Petition(host, id) = waiter {
                 self.hosts[host]
@@ -1071,7 +1076,7 @@ impl World {
                 Caller::Host(index) => key(HOST_NAMES[index]).public(),
                 Caller::Server(index) => self.servers[index].key.public(),
             };
-            let is_meant = |it: &&Server| {
+            let is_meant = |it: &&mut Server| {
                 endpoint
                     .as_ref()
                     .is_some_and(|to| to.address == it.address && to.key == it.key.public())
@@ -1079,9 +1084,14 @@ impl World {
             if let Some(Server {
                 run: Some((_, member)),
                 is_deaf: false,
+                held_requests,
                 ..
-            }) = self.servers.iter().find(is_meant)
+            }) = self.servers.iter_mut().find(is_meant)
             {
+                if let (Caller::Steward, Some(held)) = (caller, held_requests) {
+                    held.push(request);
+                    continue;
+                }
                 self.counter += 1;
                 self.callers.insert(self.counter, caller);
                 member.handle_request(self.counter, key, request);
