@@ -2,14 +2,16 @@
 
 **Found by** an independent test of suspected losses, by a model, on real processes.
 
-**How it shows.** A volume is idle and empty in the back-up. It then moves to six new servers and is written, and the old six get new disks. The new six are down during the restore. The manager takes the old record for the newest, and after `resume --force` it signs a second record under a revision that is taken. The volume has forked.
+**How it showed.** A volume was idle and empty in the back-up. It then moved to six new servers and was written, and the old six got new disks. The new six were down during the restore. The manager took the old record for the newest, and signed a second record under a revision that was taken.
 
-[2001](2001-a-disk-that-was-put-back-stayed-silent.md) cured the original script, whose volume was attached in the back-up, since a new disk no longer helps to close an older log. An idle log needs no close.
+**Cause.** A member answered `Promise` whatever its disk, so it called the record that it had just been shown the newest.
 
-**Cause.** A member answers `Promise` whatever its disk, so it calls the record that it has just been shown the newest.
+**Fix.** The answer says whether the member is a *witness*, which has the disk that it had when the log was made. Of the q answers, 3f+1 must be from witnesses, so that one has any proposal that was signed. The others are asked again, since their disks may be put back.
+The rule holds at every start, so it covers snapshots too. `volume salvage` lifts it, and `status` says so.
 
-**Open.** One fix was tried and taken back: a disk that came after its seat refuses `Promise`, unless it has a newer record. The test then reached no fork, but its attach after `resume --force` was refused. So was that of `a_restored_manager_does_not_make_a_new_disk_speak_for_an_older_log`. Neither refusal was traced, and the manager's other decisions passed.
+**The attempt that failed** had a later disk refuse the question. That took q witnesses, so one blank disk and one dead server stalled an idle volume after a plain restart.
+This fix first failed the test as that one had: the status blamed the manager's links, which hid that the volume had yet to be relearned.
 
-Every start of a manager asks that question, so by reading, one blank disk and one dead server would stall even an idle volume after a plain restart. Only a restored manager should be refused, which changes the protocol. A salvage must then also lift the refusal, or a volume whose old disks are all gone could be neither used nor deleted.
+**Cost.** After a start of the manager, an idle volume waits for its disks or a salvage if more than 2f members of its log are blank or down. A blank member uses up the room for a liar, as it does in a close. The data protocol has changed.
 
-**Test.** `blank_disks_do_not_vouch_for_the_record_in_a_back_up`, expected to fail. Beside it, the same story passes if the old servers keep their disks.
+**Tests.** `blank_witnesses.rs` and `lost_managers.rs`.

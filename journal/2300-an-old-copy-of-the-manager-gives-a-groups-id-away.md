@@ -2,15 +2,19 @@
 
 **Found by** an independent test of suspected losses, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** The manager was rolled back while the six servers of a newer group were late, and the admin created a volume. With all 18 servers up again, the older volume could never be read. No server was faulty.
 
-`an_old_copy_of_the_manager_gives_a_groups_id_away.py`. **Lost data:** it stays on the disks, but no record leads to it. P1, P7; with `copy`, P89. **No server is faulty.**
+**Cause.** Each term leapt every number but the ids of groups and servers. So two groups got one id and one revision, and the true record never looked newer. [The search](2400-a-search-of-lost-managers.md) showed the same for servers.
 
-- **Trigger:** one rollback of the manager's disk; or, with `copy`, a `cp -a` that the manager does notice. The six servers of a newer group are late, 12 of 18 report, and the admin creates a volume.
-- **Seen:** the recovery and `resume` succeed. With all 18 up, a read of the older volume gets no answer in 65 s, and the wrong six servers keep "comparing their data". No name is used twice.
-- **Cause:** `begin_term` leaps every number but `last_group` and `last_server` (`crates/manager/src/registry/mod.rs:180-195`, `426`, `721`), which leap only at the end of a recovery. So two groups have one id and revision 1.
-  The true record is then not "newer" (`crates/manager/src/recovery.rs:70`), and the volume is adopted onto the other group. `check_most_servers_agree` (`crates/manager/src/requests/volumes.rs:118`) does not help once a group is a minority.
-- **Shown:** 3 of 3; `copy` 3 of 3. **Control** (the volume is created after the recovery): 0 of 3.
-- **Fix:** leap both ids in every term. Servers' ids have the same mistake, which was not tried.
+**Fix.** Each term counts both ids from a place among 2^31 that it draws by chance, and skips those in use. The leap at the end of a recovery is deleted. Two terms that give out k ids between them collide with a chance of k in 2^31.
 
-**Test.** `lab/reproducers/finds/suspects/an_old_copy_of_the_manager_gives_a_groups_id_away.py`, which is expected to fail.
+| option | verdict |
+|---|---|
+| Leap by 2^16 in each term | 32 bits last for 40,000 starts, and two starts on one copy collide 30,000 times as often. |
+| Follow the clock in seconds | A burst of new groups outruns the clock, and the clock may be wrong. |
+| Draw each id | The chance grows with the square of k. |
+| Ids of 64 bits | They are in every segment's name, and so under its seal. |
+
+**Cost.** A group that is founded after the manager's first restart has an id of five bytes in the index, where it had one to three. Ids no longer tell which server came first.
+
+**Tests.** `lost_managers.rs`, and the finder's script, also with `copy`.

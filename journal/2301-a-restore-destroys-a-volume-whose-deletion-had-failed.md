@@ -2,15 +2,17 @@
 
 **Found by** an independent test of suspected losses, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A `delete` reached one server and failed. After a restore the volume was listed, and took a write. A second restore destroyed it, even from a back-up that was made in between.
 
-`a_restore_destroys_a_volume_whose_deletion_had_failed.py`. **Lost data.** P55, P1. **No server is faulty.**
+**Cause.** The proposal stayed on that server for as long as the volume got no further record. The only guard was the state's note of the last term that had checked every log. An older back-up lacks that note, and finding any new volume cleared it.
 
-- **Trigger:** ordinary faults: a `delete` that reaches one server, and two restores. Between them the volume is listed, the cluster is `ok`, and a write is acknowledged.
-  The window lasts until the volume's next record: by the code up to 60 s after a write, and without end for a volume that is only read. It still showed after 40 s in both cases.
-- **New:** with `fresh`, the second back-up is from *after* the term that checked every log, which journal 1660 holds to be safe. It is enough that any volume was created after that back-up, and is relearned first.
-- **Cause:** `crates/manager/src/records.rs:386-392`. `adopt_volume` resets `checked_term` for *all* volumes when it finds one new volume (`crates/manager/src/registry/relearning.rs:150-153`).
-- **Shown:** 4 of 4; `fresh` 4 of 4. **Controls:** 0 of 3 each.
-- **Fix:** use the revision up with an empty record of each volume at the end of a *recovery*, which is rare enough to afford it. At least keep the reset to the new volume.
+**Fix.** The servers now hold the verdict, and not the database.
 
-**Test.** `lab/reproducers/finds/suspects/a_restore_destroys_a_volume_whose_deletion_had_failed.py`, which is expected to fail.
+- A recovery uses up each volume's next revision, with a record that changes nothing. The volume counts as relearned only then, so `resume` waits for it.
+- A start on a snapshot may see no reason to recover. So a deletion or a rollback is proposed only after a fence of its own has been signed. A state that lacks the wish finds that fence, and recovers.
+
+**Not chosen.** Using a revision up at every start would need neither the fence nor the note. But each failover would then make a record of every volume, just when the manager is busiest.
+
+**Cost.** One more record for each volume in a recovery, and for each deletion or rollback. Two tests of `restores.rs` now expect a revision that is one higher.
+
+**Tests.** `lost_managers.rs`, and the finder's script, also with `fresh`.

@@ -2,15 +2,19 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** After the back-up, a volume was deleted, and then all disks or all servers were replaced one by one. The restore listed the volume again, its old URI opened, and reads hung.
 
-`a_deleted_volume_comes_back_after_a_restore.py`. **Wrong answer, hang.** P87, P44. **Plain use, and the loss of the manager.**
+**Cause.** Only the disks that had the volume kept its deletion. The new ones vouched for the back-up's record ([2012](2012-blank-disks-vouch-for-a-back-up.md)).
 
-- **Trigger.** After the back-up and a `delete` that succeeded, the disks are swapped one at a time, each after `--wait-ok`. Or (`refresh`) new servers replace the old by drain and remove.
-- **Seen.** The volume is listed again, attached. Its old URI opens, reads on it hang, and the cluster is `unavailable`. After `refresh`, `resume` needs `--force`, and the volume **cannot be deleted again**.
-- **Cause.** Only servers that had the volume keep its deletion. None reports it (`crates/member/src/member.rs:616-618`), and no new disk is sent it (`crates/manager/src/heartbeats.rs:135-145`).
-  The steward then shows the log the back-up's record, and the members answer that it is the newest (`crates/ledger/src/proposals.rs:52-95`). The cluster was `ok` throughout.
-- **Showed** 3 of 3; `refresh` 2 of 2. Control: 0 of 3.
-- **Fix.** Keep deletions as revocations are kept: on every server, and shown in a recovery. Let an admin delete a volume whose log is gone.
+**Fix.** The members of a volume's first group keep its deletion for good, and a joiner is sent it. Each report has a digest of the deletions that the server keeps. If that differs from the manager's on a new link, each side sends all that it has.
+No stored format changes, and a cluster that is upgraded gives its newer disks what they lack.
 
-**Test.** `lab/reproducers/finds/manager/a_deleted_volume_comes_back_after_a_restore.py`, which is expected to fail.
+| option | verdict |
+|---|---|
+| Keep deletions on all servers, as revocations | Each new link would carry every deletion that there has ever been. |
+| Sign ranges of deleted ids | A range could cover a live volume of which an old state knows nothing. |
+| Only the fix of 2012 | The volume would stay listed, and `resume` would need `--force`. |
+
+**Cost.** A new disk is sent one record for each deleted volume of its groups. After a restore, a server whose groups have had a deletion since the back-up shows all of theirs, 64 in a report. That was not measured at scale.
+
+**Tests.** `lost_managers.rs`, and the finder's script, also with `refresh`.

@@ -2,13 +2,15 @@
 
 **Found by** an independent test of suspected losses, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** The clock was an hour slow for the restored manager's first 2 s. `resume` succeeded, but no volume opened until the manager was restarted.
 
-`a_restore_with_a_slow_clock_stops_every_volume.py` (needs libfaketime). **Hang.** P7, P85. **No server is faulty.**
+**Cause.** The term followed the clock, and was fixed at the start. The servers had promised a higher one, and refused every proposal.
 
-- **Trigger:** an ordinary fault. The clock is an hour slow for only the manager's first 2 s, as before NTP steps it. `resume` and `--wait-ok` succeed. A restarted gateway reads nothing for 65 s, and no log speaks of a clock or a term.
-  A restart of the manager cures it, and the data is right.
-- **Cause:** the term is fixed at the start (`crates/manager/src/registry/mod.rs:183`). Members answer a `Promise` of a lower term, but refuse its proposals with a bare `Conflict` (`crates/member/src/member.rs:417-435`).
-- **Shown:** 4 of 4. **Control:** 0 of 3. **Fix:** have members say their promised term, and begin a higher one when f+1 do.
+**Fix.** Each report names the term that its server has promised. Once f+1 members of one group or log name a higher one, the manager begins a recovery in a term above it.
+A term that the clock cannot give leaps by chance, since two managers on one copy would otherwise take the same term and the same ids. A host's claim is no longer refused because its attachment's id lies above the term's own.
 
-**Test.** `lab/reproducers/finds/suspects/a_restore_with_a_slow_clock_stops_every_volume.py`, which is expected to fail.
+**Not chosen.** A signed term could be believed from one server, but each disk would have to store it.
+
+**Cost.** The control protocol has changed.
+
+**Tests.** `a_restored_manager_whose_clock_is_behind_needs_no_restart`, `lost_managers.rs`, and the finder's script.

@@ -5,7 +5,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | lead | near |
 |---|---|
 | One `server remove --force` counts as consent for other members too, which only seem to have forgotten. With a liar, that could lose a write. | 2003 |
-| After 2011, the true disk may deny what its blank stand-in has acknowledged. | 2011 |
 | A salvage's verdict can go stale if servers fail right after the consent. | 2007 |
 | A salvage presumes that a server which is down, and not in the log, has every segment. | 2141 |
 | Seen: a gateway that restarts while the manager is being restored loses its attachments, if the epoch of grants has turned since the back-up. | 2142 |

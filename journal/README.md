@@ -270,4 +270,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2395](2395-a-claim-never-mounts-after-a-plugins-restart-on-full-disks.md) | A claim never mounts after a plugin's restart on full disks |
 | [2396](2396-a-claim-whose-gateway-dies-in-mkfs-never-mounts-elsewhere.md) | A claim whose gateway dies in mkfs never mounts elsewhere |
 | [2397](2397-a-detached-pod-hangs-while-its-gateway-is-paused.md) | A detached pod hangs while its gateway is paused |
+| [2400](2400-a-search-of-lost-managers.md) | A search of lost managers |
 | [2440](2440-a-sharer-waits-for-room.md) | A sharer waits for room, and is not told ENOSPC |

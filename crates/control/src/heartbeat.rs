@@ -56,6 +56,8 @@ pub enum SignedRecord {
     Group(Signed<Group>),
     Volume(Box<Signed<Volume>>),
     Revocation(Signed<Revocation>),
+    /// One of a page of [deletions](ManagerCommands::wanted_deletions_after).
+    Deletion(Box<Signed<Volume>>),
 }
 
 /// A server's word on itself, as of now.
@@ -108,6 +110,8 @@ pub struct ManagerCommands {
     pub wanted: Vec<VolumeId>,
     /// The next report also shows a page of the revocations that follow this revision.
     pub wanted_revocations_after: Option<u64>,
+    /// The next report also shows a page of its groups' deleted volumes that follow this one.
+    pub wanted_deletions_after: Option<VolumeId>,
     /// For the server to keep, if its report had none or another.
     pub enrolment: Option<Box<Signed<Enrolment>>>,
     /// Whether the next report may have [only the changes](HeartbeatReport::dropped_volumes).

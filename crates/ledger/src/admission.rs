@@ -3,7 +3,11 @@
 //! Only the disk that a server had when a log was made ever speaks for that log. So a disk that was away
 //! for a while has missed nothing that the server has acknowledged in its logs, and speaks for them again.
 //! Each disk counts its positions in a range of its own, by which it is known when it comes back.
+//!
+//! A restored manager lacks the disks that came after its back-up, and may give their ranges to others. So a
+//! disk also reports the runs that it was admitted for, which begin where its own tenures do.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +54,33 @@ impl Tenure {
             is_present: true,
         }
     }
+
+    /// Whether the disk with these runs was admitted for this tenure.
+    fn is_of(&self, disk: &Runs) -> bool {
+        disk.ranges().iter().any(|it| it.start == self.runs.start)
+    }
+
+    /// This tenure, cut where a lost manager has admitted the reporting disk for tenures of its own.
+    fn split_for(self, report: &MemberReport) -> Vec<Self> {
+        let own = report.sound_runs.ranges().iter().take(MAX_TENURES);
+        let own = own.filter(|it| self.runs.contains(&it.start));
+        if report.position < self.position || own.clone().all(|it| it.start == self.runs.start) {
+            return vec![self];
+        }
+
+        let mut cuts = BTreeSet::from([self.runs.start, self.runs.end]);
+        cuts.extend((own.flat_map(|it| [it.start, it.end])).filter(|it| self.runs.contains(it)));
+        let piece = |(&start, &end)| {
+            let taken = Self::new(start, report.position.min(MAX_POSITION));
+            let is_taken = taken.is_of(&report.sound_runs);
+            Self {
+                runs: start..end,
+                is_present: self.is_present && is_taken,
+                ..if is_taken { taken } else { self.clone() }
+            }
+        };
+        cuts.iter().zip(cuts.iter().skip(1)).map(piece).collect()
+    }
 }
 
 impl Default for Standing {
@@ -80,8 +111,11 @@ impl Standing {
         if self.is_new_run(report) {
             self.start = Start(self.latest(term).0 + 1);
             self.incarnation = report.incarnation;
-            if report.position < self.position() || report.position == 0 {
-                self.change_disk(report.position);
+            let known = std::mem::take(&mut self.tenures).into_iter();
+            self.tenures = known.flat_map(|it| it.split_for(report)).collect();
+            let is_last = (self.tenures.last()).is_some_and(|it| it.is_of(&report.sound_runs));
+            if !is_last || report.position < self.position() || report.position == 0 {
+                self.change_disk(report);
             } else if mutant!(admit_forgets_refusal) {
                 self.tenures = vec![Tenure::new(Start(0), self.position())];
             }
@@ -102,15 +136,17 @@ impl Standing {
         })
     }
 
-    /// The latest run has begun on a disk at this position, which is not that of the run before.
-    fn change_disk(&mut self, position: u64) {
+    /// The latest run has begun on a disk which is not that of the run before.
+    fn change_disk(&mut self, report: &MemberReport) {
+        let position = report.position;
         let leapt = (self.position() + POSITION_LEAP).min(MAX_POSITION);
         mutant!(admit_former_disk => let leapt = self.position());
         for tenure in &mut self.tenures {
             let is_reached = |&from: &u64| (from.max(1)..from + POSITION_LEAP).contains(&position);
             let reached = [tenure.offered_position, tenure.position]
                 .into_iter()
-                .find(is_reached);
+                .find(is_reached)
+                .filter(|_| tenure.is_of(&report.sound_runs));
             if let Some(reached) = reached {
                 (tenure.position, tenure.offered_position) = (reached, leapt);
             }

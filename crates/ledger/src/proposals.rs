@@ -4,6 +4,12 @@
 //! predecessor has used. So a record is signed only once 2f+1 members of the log of the record before it
 //! have stored it as a proposal. A restored manager asks q members of that log, and one correct member is
 //! in both sets.
+//!
+//! A back-up may be so old that its log has long been left, and its members have had new disks since. Such a
+//! disk knows of no later record. So 3f+1 of the answers must come from *witnesses*, which have the disks that
+//! they had when the log was made. One of those has stored any proposal that was signed.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use stonework_map::{LostMembers, Position, Proposal, Signed, Term, Verified, Volume};
@@ -61,14 +67,28 @@ pub async fn relearn(session: &Session, term: Term, lost: LostMembers) -> Relear
     });
     let mut highest: Option<Verified<Proposal>> = None;
 
-    let mut answers = 0;
-    while answers < lost.quorum(known.code.log()) - usize::from(mutant!(few_relearned)) {
+    let code = known.code.log();
+    let quorum = lost.quorum(code) - usize::from(mutant!(few_relearned));
+    let (mut answers, mut witnesses) = (BTreeSet::new(), 0);
+    while answers.len() < quorum || witnesses < quorum.min(3 * code.faults() + 1) {
         let answer = round.next().await;
-        let Ok(Reply::Newest { volume, proposal }) = answer.result else {
+        let Ok(Reply::Newest {
+            volume,
+            proposal,
+            is_witness,
+        }) = answer.result
+        else {
             round.reject();
             continue;
         };
-        answers += usize::from(!lost.contains(answer.index as Position));
+        if !lost.contains(answer.index as Position) {
+            answers.insert(answer.index);
+        }
+        match is_witness {
+            true => witnesses += 1,
+            // Its former disk may be put back.
+            false => round.reject(),
+        }
 
         let claim = volume.claim();
         if claim.id == known.id

@@ -123,8 +123,9 @@ pub(crate) fn is_awaited(registry: &Registry, id: AttachmentId, volume: VolumeId
             && !entry.record.grants.fenced.contains(&id)
             && !entry.ended_attachments.contains(&id)
     };
-    // The id must not be one that this term gives out.
-    id.0 < registry.meta.first_number && registry.volumes.get(&volume).is_none_or(may_be_lacking)
+    // The id must not be one of this term. A lost manager's are higher if this one's clock is behind.
+    let is_own = (registry.meta.first_number..=registry.meta.last_number).contains(&id.0);
+    !is_own && registry.volumes.get(&volume).is_none_or(may_be_lacking)
 }
 
 fn rivals(registry: &Registry, id: AttachmentId, entry: &AttachmentEntry) -> Vec<AttachmentId> {

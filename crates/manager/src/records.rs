@@ -17,6 +17,10 @@
 //! no server yet. So each term begins by *checking* every log for a proposal, and signs that first. The
 //! check waits for q members, since only so many are sure to include one that has the proposal.
 //!
+//! A check may miss a proposal that few members have, and a later term may find it, long after its command
+//! has failed. So a recovery *uses up* each volume's next revision, with a record that changes nothing. And a
+//! deletion or a rollback follows a fence of its own, by which any state that lacks the wish begins a recovery.
+//!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
 
@@ -100,6 +104,8 @@ enum Cause {
     Fence,
     /// A lost manager may have signed this record.
     Relearned,
+    /// The record uses up a revision for which a lost manager may have left a proposal.
+    Recovered,
     Other,
 }
 
@@ -411,6 +417,9 @@ impl Records {
             Cause::Relearned => parts.registry.adopt_proposal(*next),
             _ => parts.registry.sign_volume(*next, cause == Cause::Fence),
         }
+        if cause == Cause::Recovered {
+            parts.registry.note_checked(id);
+        }
 
         let (registry, new) = (&*parts.registry, parts.registry.volume(id));
         parts
@@ -453,12 +462,19 @@ impl Records {
 
         let is_doubted = parts.registry.volumes[&id].needs_relearning;
         let lacks_group = |found: &Volume| !parts.registry.has_groups_of(found);
-        match found {
-            Relearned::Nothing => parts.registry.note_checked(id),
+        let found = match found {
             // The admin may have been told that this change failed, and a guest may have written since.
-            Relearned::Proposal(found) if found.term < parts.registry.meta.checked_term => {
-                parts.registry.note_checked(id)
+            Relearned::Proposal(it) if it.term < parts.registry.meta.checked_term => {
+                Relearned::Nothing
             }
+            found => found,
+        };
+        match found {
+            Relearned::Nothing if is_doubted => {
+                let next = next::copy(parts.registry.volume(id));
+                work.stage = parts.propose(next, Cause::Recovered, None)
+            }
+            Relearned::Nothing => parts.registry.note_checked(id),
             Relearned::Record(record) if is_doubted && lacks_group(&record) => {
                 work.stage = Stage::AwaitingGroup
             }
@@ -584,9 +600,9 @@ impl Parts<'_> {
             return None;
         }
         let (mut next, cause) = match (entry.needs_deletion(), entry.needs_fence) {
+            (_, true) => (next::fence(&entry.record), Cause::Fence),
             _ if let Some(next) = self.reset(id) => (next, Cause::Fence),
-            (true, _) => (next::delete(&entry.record), Cause::Fence),
-            (false, true) => (next::fence(&entry.record), Cause::Fence),
+            (true, false) => (next::delete(&entry.record), Cause::Fence),
             (false, false) if entry.needs_new_epoch() && entry.record.log.sharing.is_some() => {
                 (next::fence(&entry.record), Cause::Fence)
             }

@@ -50,6 +50,12 @@ pub struct MemberReport {
     /// Rises with the changes that are durable. It stands still while the server is not admitted,
     /// across restarts too, so that an old disk cannot catch up. It is 0 after a loss of rows.
     pub position: u64,
+    /// What all the admissions of this disk have in common. It tells one disk from another.
+    pub sound_runs: Runs,
+    /// The server takes no proposal of a lower term.
+    pub promised: Term,
+    /// The [digest](crate::DeletedVolumes::digest) of the deletions that it keeps for its groups.
+    pub deletions: u64,
     /// Each volume whose newest record here names this server, in its log or in a group.
     pub volumes: Vec<VolumeStatus>,
     /// What the server has done since it started.

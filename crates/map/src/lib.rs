@@ -12,6 +12,7 @@ mod ancestry;
 mod catalog;
 mod certificate;
 mod credentials;
+mod deleted;
 mod group;
 mod heartbeat;
 mod ids;
@@ -25,6 +26,7 @@ pub use ancestry::{Ancestor, Ancestry};
 pub use catalog::{CatalogChange, CatalogRoot, Line};
 pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};
 pub use credentials::{Credentials, Demands, SignedCredentials};
+pub use deleted::DeletedVolumes;
 pub use group::{Former, Group, Seat};
 pub use heartbeat::{Admission, MemberCounters, MemberReport, Orders, ShareStatus, VolumeStatus};
 pub use ids::{

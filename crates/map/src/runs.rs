@@ -24,6 +24,11 @@ impl Runs {
         self.0.iter().any(|range| range.contains(&start))
     }
 
+    /// The ranges, of which an intersection merges none.
+    pub fn ranges(&self) -> &[Range<Start>] {
+        &self.0
+    }
+
     /// The runs that are in both sets.
     pub fn intersection(&self, other: &Self) -> Self {
         let pairs = (self.0.iter()).flat_map(|a| other.0.iter().map(move |b| (a, b)));

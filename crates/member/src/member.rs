@@ -159,6 +159,15 @@ impl Member {
         self.0.records(volume)
     }
 
+    /// The records of the next few deleted volumes of the server's groups, if any are wanted.
+    pub fn deletions(&self, after: Option<VolumeId>) -> impl Iterator<Item = Box<Signed<Volume>>> {
+        const PAGE: usize = 64;
+        let (records, key) = (&self.0.host.records, self.0.host.key.public());
+        let ids = after.map(|it| records.deletions(&key, it, PAGE));
+        (ids.into_iter().flatten())
+            .filter_map(|id| Some(records.volume(id)?.signed().clone().into()))
+    }
+
     /// The server's groups that no volume's records would bring along, as far as they fit in a report.
     pub fn empty_groups(&self) -> Vec<Signed<Group>> {
         const MAX_GROUPS: usize = 128;
@@ -561,7 +570,9 @@ impl State {
         call.require_manager()?;
         self.host.standing.promise(term);
         let proposal = self.host.records.proposal(call.volume.id);
+        let seat = (self.host.standing.server()).and_then(|it| call.volume.log.seat_of(it));
         Ok(Answer::OnceDurable(Reply::Newest {
+            is_witness: seat.is_some_and(|(_, it)| self.host.standing.is_witness(it)),
             volume: Box::new(call.volume.signed().clone()),
             proposal: proposal.map(|proposal| Box::new(proposal.signed().clone())),
         }))
@@ -722,6 +733,9 @@ impl State {
             incarnation: host.standing.incarnation(),
             is_admitted: host.standing.is_admitted(),
             position: host.standing.position(),
+            sound_runs: host.standing.sound_runs(),
+            promised: host.standing.promised(),
+            deletions: host.records.deletions_digest(&host.key.public()),
             volumes: (volumes.into_iter().filter_map(|id| self.status(id))).collect(),
             counters: *host.counters.borrow(),
         }

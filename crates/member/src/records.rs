@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use stonework_map::{
-    Group, GroupId, Proposal, PublicKey, Record, Seat, Signed, Verified, Volume, VolumeId,
+    DeletedVolumes, Group, GroupId, Proposal, PublicKey, Record, Seat, Signed, Verified, Volume,
+    VolumeId,
 };
 use stonework_storage::{Change, Key, Storage};
 use stonework_task::Context;
@@ -31,6 +32,7 @@ pub struct Records {
     groups: RefCell<BTreeMap<GroupId, Verified<Group>>>,
     /// Only those for a revision above the record's, since a restored manager prefers a record.
     proposals: RefCell<BTreeMap<VolumeId, Verified<Proposal>>>,
+    deleted: RefCell<BTreeMap<GroupId, DeletedVolumes>>,
     /// How often the records name each key, as a user or as a member.
     named: RefCell<BTreeMap<PublicKey, usize>>,
 }
@@ -43,6 +45,7 @@ impl Records {
             volumes: RefCell::default(),
             groups: RefCell::default(),
             proposals: RefCell::default(),
+            deleted: RefCell::default(),
             named: RefCell::default(),
         }
     }
@@ -119,6 +122,27 @@ impl Records {
         self.proposals.borrow().get(&id).cloned()
     }
 
+    /// The digest of the deleted volumes of the groups that have this key as a member's.
+    pub fn deletions_digest(&self, key: &PublicKey) -> u64 {
+        let deleted = self.deleted.borrow();
+        let own = deleted.iter().filter(|(id, _)| self.is_member(**id, key));
+        DeletedVolumes::digest(own.map(|(_, it)| it))
+    }
+
+    /// The first so many of those volumes that follow this one.
+    pub fn deletions(&self, key: &PublicKey, after: VolumeId, count: usize) -> Vec<VolumeId> {
+        let deleted = self.deleted.borrow();
+        let own = deleted.iter().filter(|(id, _)| self.is_member(**id, key));
+        let mut ids = Vec::from_iter(own.flat_map(|(_, it)| it.after(after).take(count)));
+        ids.sort_unstable();
+        ids.truncate(count);
+        ids
+    }
+
+    fn is_member(&self, group: GroupId, key: &PublicKey) -> bool {
+        (self.group(group)).is_some_and(|it| it.position_of(key).is_some())
+    }
+
     /// Whether a volume's record has this key as its user's, or a group's as a member's.
     pub fn names(&self, key: &PublicKey) -> bool {
         self.named.borrow().contains_key(key)
@@ -179,6 +203,10 @@ impl Records {
 
     /// Returns the volume's durable revision, which this leaves as it is.
     fn insert_volume(&self, record: Verified<Volume>) -> Rc<Cell<u64>> {
+        if let Some(group) = DeletedVolumes::keeper_of(&record) {
+            let mut deleted = self.deleted.borrow_mut();
+            deleted.entry(group).or_default().insert(record.id);
+        }
         let mut volumes = self.volumes.borrow_mut();
         let old = volumes.remove(&record.id);
         let user = |record: &Volume| record.user.map(|user| user.key);

@@ -148,6 +148,15 @@ impl Standing {
         (self.admission.borrow().as_ref()).is_some_and(|it| it.covers(seat, is_from_the_manager))
     }
 
+    /// Whether the server has the disk that it had when it took this seat, as far as the disk can tell.
+    pub fn is_witness(&self, seat: LogSeat) -> bool {
+        self.position() > 0 && self.sound_runs.borrow().contains(seat.start)
+    }
+
+    pub fn sound_runs(&self) -> Runs {
+        self.sound_runs.borrow().clone()
+    }
+
     /// The server's id, if any run on this disk has been admitted.
     pub fn server(&self) -> Option<ServerId> {
         self.row.get().server

@@ -21,11 +21,13 @@ pub(crate) struct Reporter {
     /// The volumes whose records the next report shows.
     wanted: Vec<VolumeId>,
     shows_empty_groups: bool,
+    wanted_deletions_after: Option<VolumeId>,
 }
 
 impl Reporter {
     pub(crate) fn handle_commands(&mut self, commands: ManagerCommands, store: &Store) {
         self.shows_empty_groups = commands.wants_empty_groups();
+        self.wanted_deletions_after = commands.wanted_deletions_after;
         self.wanted = commands.wanted;
         if let Some(number) = commands.scrub
             && self
@@ -53,7 +55,8 @@ impl Reporter {
         member: &Member,
         store: &Store,
     ) -> HeartbeatReport {
-        let mut shown = Vec::new();
+        let deletions = member.deletions(self.wanted_deletions_after);
+        let mut shown = Vec::from_iter(deletions.map(SignedRecord::Deletion));
         if self.shows_empty_groups {
             shown.extend(member.empty_groups().into_iter().map(SignedRecord::Group));
         }

@@ -55,6 +55,8 @@ pub enum Reply {
     Newest {
         volume: Box<Signed<Volume>>,
         proposal: Option<Box<Signed<Proposal>>>,
+        /// Whether it has the disk that it had when the record's log was made.
+        is_witness: bool,
     },
     /// The highest timestamp in a shared log, or 0, with the proof that a writer has taken it.
     Time(u64, Option<Box<(Digest, Author)>>),

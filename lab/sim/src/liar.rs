@@ -73,9 +73,12 @@ impl Lie {
     ) -> Option<Response> {
         match (&mut response.result, self) {
             (_, Self::Silent | Self::Disown) => return None,
-            (Ok(Reply::Newest { volume, proposal }), _) => {
-                (**volume, *proposal) = (first_record.clone(), None)
-            }
+            (
+                Ok(Reply::Newest {
+                    volume, proposal, ..
+                }),
+                _,
+            ) => (**volume, *proposal) = (first_record.clone(), None),
             (Err(Refusal::Superseded(_)), _) => return None,
             (
                 Ok(
@@ -194,6 +197,7 @@ impl Knowledge<'_> {
             (_, Body::Promise { .. }) => {
                 let (term, volume) = (Term(u64::MAX), next.clone());
                 Ok(Reply::Newest {
+                    is_witness: true,
                     volume: forged(),
                     proposal: Some(Box::new(Signed::new(Proposal { term, volume }, key))),
                 })

@@ -81,9 +81,10 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub fn new(setup: &Setup, facts: &Facts) -> Self {
+        // No real manager gives a seat to a server before its first run.
         let seat = |server| LogSeat {
             server: ServerId(server as u32),
-            start: Start(0),
+            start: Start(Start::beginning_of(Term(1)).0 + 1),
         };
         let members = (0..setup.code.log().width()).map(seat).collect();
         let share = |group: &Verified<Group>| Share {

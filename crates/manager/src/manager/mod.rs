@@ -139,7 +139,7 @@ impl Manager {
         now: Instant,
     ) -> Self {
         let mut registry = Registry::new(state, key, admins);
-        registry.begin_term(wall_clock.as_millis() as u64);
+        registry.begin_term(wall_clock, Default::default());
         let mut manager = Self {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
@@ -175,7 +175,7 @@ impl Manager {
     /// Says how long ago 1970 was. Only tokens, terms and maintenance depend on it.
     pub(crate) fn set_wall_clock(&mut self, wall_clock: Duration) {
         self.wall_clock = wall_clock;
-        self.recovery.wall_clock_ms = wall_clock.as_millis() as u64;
+        self.recovery.wall_clock = wall_clock;
     }
 
     pub(crate) fn set_database_space(&mut self, space: Option<DatabaseSpace>) {
@@ -234,6 +234,7 @@ impl Manager {
             } => {
                 let (records, mut parts) = self.records();
                 records.handle_stored(&mut parts, volume, revision);
+                self.claims.review(&mut self.registry, volume);
             }
             StewardReport::Relearned {
                 volume,

@@ -7,7 +7,7 @@ use stonework_map::{MemberReport, PublicKey, ServerId};
 use super::{Held, Manager};
 use crate::heartbeats::{self};
 use crate::long_polls::Link;
-use crate::registry::{Capacity, Principal};
+use crate::registry::{Capacity, Principal, RecordRef};
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
 const MAX_SLOTS: u64 = 1 << 36;
@@ -28,6 +28,9 @@ impl Manager {
     ) -> Result<(), Refusal> {
         let now = self.liveness.now();
         heartbeats::check_address(&report.address)?;
+        let promised = report.member.promised;
+        (self.recovery).handle_promise(&mut self.registry, &mut self.records, server, promised);
+        self.dispatch_events();
         self.check_run_is_alive(link, server, &report.member)?;
         let responded_at = self.heartbeats.responded_at(server, link);
         let has_come_up = !self.liveness[server].is_up();
@@ -74,8 +77,11 @@ impl Manager {
         let was_awaited = self.recovery.awaits(&self.registry, server);
         let is_enrolled = (report.enrolment.as_ref())
             .is_some_and(|it| *it.claim() == self.registry.enrolment(server));
+        let is_new_link = responded_at.is_none();
         self.recovery
-            .handle_report(server, responded_at.is_none(), &report.shown);
+            .handle_report(server, is_new_link, &report.shown);
+        let lacks_deletions =
+            (self.recovery.deletions).handle_report(&self.registry, server, is_new_link, &report);
         self.liveness
             .handle_report(&self.registry, server, link, report, responded_at);
 
@@ -98,6 +104,11 @@ impl Manager {
         self.polls.hold(link, until, Held::Heartbeat(server));
         if !is_enrolled {
             self.heartbeats.queue_enrolment(server);
+        }
+        if lacks_deletions {
+            for id in self.registry.deletions_for(server) {
+                self.heartbeats.queue_record(server, RecordRef::Volume(id));
+            }
         }
 
         if self.quotas.release(&self.registry, &self.liveness, server) {

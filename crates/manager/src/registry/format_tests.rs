@@ -122,6 +122,7 @@ fn server_entry() -> ServerEntry {
         let report = MemberReport {
             incarnation: Incarnation(run),
             position,
+            sound_runs: Runs::since(Start(run as u64 - 1)),
             ..MemberReport::default()
         };
         standing.handle_report(ServerId(1), &report, Term(0));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stonework_map::{Share, Volume, VolumeId};
+use stonework_map::{DeletedVolumes, Share, Volume, VolumeId};
 
 use crate::quotas::Needs;
 
@@ -11,6 +11,8 @@ use crate::quotas::Needs;
 pub(crate) struct GroupVolumes {
     /// Those whose records are not deletions.
     pub(crate) live: BTreeSet<VolumeId>,
+    /// The deleted volumes whose records the members [keep](crate::deletions).
+    pub(crate) deleted: DeletedVolumes,
     /// The clones that inherit some of what the group stores.
     pub(crate) heirs: BTreeSet<VolumeId>,
     /// The group's share of their sizes.

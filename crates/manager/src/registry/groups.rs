@@ -1,9 +1,11 @@
 //! The records of groups: how each is signed, and who hears of it.
 
-use stonework_map::{Code, Epoch, Group, GroupId, Position, Seat, ServerId, Verified};
+use stonework_map::{
+    Code, DeletedVolumes, Epoch, Group, GroupId, Position, Seat, ServerId, Verified, VolumeId,
+};
 
 use super::state::Stored;
-use super::{Event, GroupVolumes, RecordRef, Registry, next, sources};
+use super::{Event, GroupVolumes, RecordRef, Registry, sources};
 
 impl Registry {
     pub(crate) fn volumes_in(&self, group: GroupId) -> &GroupVolumes {
@@ -15,13 +17,19 @@ impl Registry {
         self.state.all_groups().zip(self.group_volumes.values())
     }
 
-    pub(crate) fn next_group_id(&self) -> GroupId {
-        GroupId(self.state.meta.last_group + 1)
+    /// The deleted volumes whose records the server is to [keep](crate::deletions).
+    pub(crate) fn deletions_for(&self, server: ServerId) -> impl Iterator<Item = VolumeId> {
+        (self.shards_of(server)).flat_map(|it| self.volumes_in(it.id).deleted.after(VolumeId(0)))
+    }
+
+    pub(crate) fn deletions_digest(&self, server: ServerId) -> u64 {
+        DeletedVolumes::digest((self.shards_of(server)).map(|it| &self.volumes_in(it.id).deleted))
     }
 
     /// The servers take the positions in the order given.
     pub(crate) fn create_group(&mut self, code: Code, servers: &[ServerId]) -> GroupId {
-        let (id, epoch) = (GroupId(next(&mut self.state.meta.last_group)), Epoch(1));
+        let (id, epoch) = (self.next_group_id(), Epoch(1));
+        self.state.meta.last_group = id.0;
         let seat = |&server| Seat {
             endpoint: self
                 .endpoint(server)
@@ -114,6 +122,7 @@ impl Registry {
             let records = volumes
                 .iter()
                 .copied()
+                .chain(self.group_volumes[&id].deleted.after(VolumeId(0)))
                 .map(RecordRef::Volume)
                 .chain([RecordRef::Group(id)]);
             self.events

@@ -2,25 +2,23 @@
 //! record bears the manager's signature, and is newer than the state's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stonework_control::{Enrolment, Revocation};
-use stonework_map::{Endpoint, Group, ServerId, Signed, Verified, Volume, VolumeId};
+use stonework_map::{Endpoint, Group, ServerId, Signed, Term, Verified, Volume, VolumeId};
 
 use super::namesakes::provisional_server_name;
 use super::{Event, Intent, Principal, Registry, ServerEntry, VolumeEntry};
 use crate::names::{UNNAMED, UNNAMED_VOLUME};
 
-/// A recovery leaves out so many ids of groups and servers, which nobody may have shown.
-const IDS_PER_RECOVERY: u32 = 1 << 16;
-
 impl Registry {
     /// A record has shown that the state is an old copy. The proposals of this term followed old
     /// records, so another term begins.
-    pub(crate) fn note_stale(&mut self, wall_clock_ms: u64) {
+    pub(crate) fn note_stale(&mut self, wall_clock: Duration, known: Term) {
         tracing::error!("the manager's state is an old copy, so it recovers; see docs/MANAGER.md");
         self.state.begin_recovery();
         self.state.doubt_admins(&self.listed_admins);
-        self.begin_term(wall_clock_ms);
+        self.begin_term(wall_clock, known);
         self.events
             .extend([Event::FoundStale, Event::CommandsChanged]);
         self.want_all();
@@ -43,7 +41,6 @@ impl Registry {
                 entry.intent = Intent::Keep;
             }
         }
-        self.state.meta.last_group = self.state.meta.last_group.max(record.id.0);
         self.put_group(record);
     }
 
@@ -131,7 +128,6 @@ impl Registry {
                 // It may have been removed for a reason, unless a group turns out to have it.
                 entry.intent = Intent::Drain;
                 self.state.servers.insert(id, entry);
-                self.state.meta.last_server = self.state.meta.last_server.max(id.0);
                 self.state.meta.is_blank = false;
             }
         }
@@ -177,7 +173,7 @@ impl Registry {
             old.note_grants(&record);
             entry.ended_attachments = old.ended_attachments;
         }
-        if old.is_none() {
+        if old.is_none() && !record.is_deleted {
             // No term of this state has checked that volume's log.
             self.state.meta.checked_term = Default::default();
         }
@@ -237,10 +233,6 @@ impl Registry {
     pub(crate) fn end_recovery(&mut self) {
         assert!(self.state.meta.is_recovering);
         let meta = &mut self.state.meta;
-        // Two restores of one back-up must not give out the same ids either.
-        let leap = IDS_PER_RECOVERY + (meta.term.0 % u64::from(IDS_PER_RECOVERY)) as u32;
-        meta.last_group += leap;
-        meta.last_server += leap;
         meta.resumed_at = meta.first_number;
         meta.is_recovering = false;
 

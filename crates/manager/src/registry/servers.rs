@@ -23,7 +23,7 @@ impl Registry {
     }
 
     pub(crate) fn add_server(&mut self, name: String, key: PublicKey, domain: String) -> ServerId {
-        let id = ServerId(next(&mut self.state.meta.last_server));
+        let id = self.take_server_id();
         audit!(
             INFO,
             server = name,

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{
-    Credentials, Demands, Endpoint, GroupId, Limits, LostMembers, Proposal, ServerId, Signed,
-    Volume, VolumeId,
+    Credentials, DeletedVolumes, Demands, Endpoint, GroupId, Limits, LostMembers, Proposal,
+    ServerId, Signed, Volume, VolumeId,
 };
 
 use super::state::Stored;
@@ -178,7 +178,8 @@ impl Registry {
             self.detach(attachment);
         }
         self.volume_names.remove(&self.state.volumes[&id].name);
-        self.want(id).is_deleted = true;
+        let entry = self.want(id);
+        (entry.is_deleted, entry.needs_fence) = (true, true);
         self.losing_names.insert(id);
     }
 
@@ -316,7 +317,10 @@ impl Registry {
         if !entry.is_deleted {
             self.volume_names.insert(entry.name.clone(), id);
         }
-        if !volume.is_deleted {
+        if let Some(group) = DeletedVolumes::keeper_of(volume) {
+            let volumes = self.group_volumes.entry(group).or_default();
+            volumes.deleted.insert(id);
+        } else {
             self.kept_volumes.insert(id);
             if entry.awaits_deletion() || entry.is_being_renamed() {
                 self.losing_names.insert(id);

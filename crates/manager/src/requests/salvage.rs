@@ -30,7 +30,7 @@ pub(crate) fn salvage(
 
     let volume = registry.volume(id);
     let is_missing = |server| match volume.is_idle() {
-        true => !liveness.is_probably_up(server),
+        true => !liveness.helps_to_record(registry, server, volume),
         false => !liveness.speaks_for(registry, server, volume),
     };
     let missing = Vec::from_iter((0..).zip(log_members(volume)).filter(|it| is_missing(it.1)));

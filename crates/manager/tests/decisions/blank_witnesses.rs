@@ -53,9 +53,7 @@ fn a_restored_manager_follows_an_idle_volume_to_its_new_servers() {
     assert_eq!(read_after_a_restore(false), 1);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "two records under one revision")]
 fn blank_disks_do_not_vouch_for_the_record_in_a_back_up() {
     assert_eq!(read_after_a_restore(true), 1);
 }

@@ -22,6 +22,9 @@ fn report(volume: &Volume, number: u64, incarnation: u128) -> HeartbeatReport {
             incarnation: Incarnation(incarnation),
             is_admitted: true,
             position: number,
+            sound_runs: Runs::since(Start(number)),
+            promised: Term(number),
+            deletions: number,
             volumes: vec![VolumeStatus {
                 volume: volume.id,
                 revision: number,

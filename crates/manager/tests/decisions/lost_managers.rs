@@ -335,7 +335,8 @@ impl Search {
             self.world.resume(true).unwrap();
         }
         self.create();
-        if self.happens(NewServers) {
+        self.world.run(2 * SECOND);
+        if self.happens(NewServers) && !is_recovering(&mut self.world) {
             self.add_server();
         }
         self.world.run(SECOND);

@@ -105,7 +105,7 @@ fn the_health_tells_of_a_steward_that_cannot_reach_the_servers() {
 }
 
 #[test]
-fn the_health_tells_of_a_restored_manager_whose_clock_is_behind() {
+fn a_restored_manager_whose_clock_is_behind_needs_no_restart() {
     let mut world = World::new(6);
     world.create("v", MIB).unwrap();
     world.attach(A, "v", false).unwrap();
@@ -118,11 +118,6 @@ fn the_health_tells_of_a_restored_manager_whose_clock_is_behind() {
     world.start_manager_on(backup, Provenance::Backup);
     world.run_until(|world| world.resume(false).is_ok());
     world.attach(B, "v", true).unwrap();
-    world.run(90 * SECOND);
-    assert_eq!(world.status().health, Health::Unavailable);
-    assert!(has_reason(&mut world, "clock"));
-
-    world.restart_manager();
     world.open(B, "v");
     world.wait_ok();
 }

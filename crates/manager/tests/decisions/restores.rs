@@ -99,9 +99,10 @@ fn an_old_copy_that_no_heartbeat_reaches_is_told_by_the_log() {
         force,
     };
     assert_eq!(world.admin(resize), Err(RefusalKind::Unavailable));
+    // The recovery has used up one revision.
     assert_eq!(
         (world.record("v").revision, world.record("v").size_bytes),
-        (revision, 4 * MIB)
+        (revision + 1, 4 * MIB)
     );
     assert!(is_recovering(&mut world));
 }
@@ -182,9 +183,10 @@ fn a_proposal_that_the_lost_manager_may_have_signed_is_signed_again() {
     world.start_manager_on(backup, Provenance::Backup);
 
     world.run_until(|world| world.resume(false).is_ok());
+    // The recovery has used up one more revision.
     assert_eq!(
         (world.record("v").revision, world.view("v").size_bytes),
-        (revision + 1, 8 * MIB)
+        (revision + 2, 8 * MIB)
     );
 }
 

@@ -371,9 +371,8 @@ fn a_disk_that_was_put_back_is_known_though_the_manager_has_saved_no_heartbeat_s
     assert_eq!(take_over_and_read(&mut world), [1, 2]);
 }
 
-/// An open bug. The restored manager gives the blank disk the range of positions that the true one has.
+/// The restored manager gives the blank disk the range of positions that the true one has.
 #[test]
-#[should_panic(expected = "the disk that was put back is silent")]
 fn a_disk_that_came_after_the_back_up_speaks_for_its_logs_when_it_is_put_back() {
     let mut world = World::with_volume(6);
     let backup = world.manager.copy();
@@ -395,4 +394,27 @@ fn a_disk_that_came_after_the_back_up_speaks_for_its_logs_when_it_is_put_back() 
     world.run(2 * HOLDER_GRACE);
     let is_closed = world.record("v").log.id != log;
     assert!(is_closed, "the disk that was put back is silent");
+}
+
+#[test]
+fn a_disk_that_is_put_back_after_a_restore_is_silent_on_the_logs_of_its_stand_in() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    swap_disks(&mut world, 0..1, Vec::new());
+    world.wait_ok();
+    for _ in 0..100 {
+        world.write(A, "v", 4096, 4096, 2).unwrap();
+    }
+
+    world.kill(0);
+    world.start_manager_on(backup, Provenance::Backup);
+    let disks = swap_disks(&mut world, 0..1, Vec::new());
+    world.run_until(|world| world.resume(false).is_ok());
+    world.wait_ok();
+    world.write(A, "v", 4096, 4096, 3).unwrap();
+    world.kill_host(A);
+    world.kill(5);
+    swap_disks(&mut world, 0..1, disks);
+    world.detach("v");
+    assert_the_close_waits(&mut world);
 }

@@ -524,7 +524,8 @@ impl World {
 
     pub fn answer(&mut self, link: u64) -> Result<Reply, RefusalKind> {
         self.run_until(|world| world.answers.contains_key(&link));
-        self.answers.remove(&link).unwrap().map_err(|it| it.kind)
+        let answer = self.answers.remove(&link).unwrap();
+        (answer.inspect_err(|it| println!("refused: {it}"))).map_err(|it| it.kind)
     }
 
     /// A change as an admin's client would send it now.
@@ -1165,6 +1166,8 @@ impl World {
             },
             ..HeartbeatReport::default()
         };
+        let deletions = member.deletions(server.last.wanted_deletions_after);
+        report.shown.extend(deletions.map(SignedRecord::Deletion));
         if server.last.wants_empty_groups() {
             (report.shown).extend(member.empty_groups().into_iter().map(SignedRecord::Group));
         }

@@ -16,7 +16,10 @@ fn proposal(rig: &Rig, term: u64) -> Body {
 
 fn term_of_the_kept_proposal(rig: &mut Rig, term: u64) -> Option<u64> {
     let promised = rig.ask(0, MANAGER, Body::Promise { term: Term(term) });
-    let Ok(Reply::Newest { volume, proposal }) = promised else {
+    let Ok(Reply::Newest {
+        volume, proposal, ..
+    }) = promised
+    else {
         panic!("no promise");
     };
     assert_eq!(*volume.claim(), rig.volume);

@@ -150,6 +150,7 @@ fn answer_steward(mut link: Connection, records: &Records) -> Result<()> {
         let reply = match request.body {
             Body::Promise { .. } => match records.read().unwrap().get(&request.volume) {
                 Some(volume) => Reply::Newest {
+                    is_witness: true,
                     volume: volume.clone().into(),
                     proposal: None,
                 },
