@@ -28,6 +28,7 @@ mod listener;
 mod metrics;
 mod metrics_report;
 mod parts;
+mod proof_file;
 mod readiness;
 mod resends;
 mod session;

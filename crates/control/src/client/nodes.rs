@@ -98,6 +98,11 @@ impl ManagerClient {
         Ok(listed)
     }
 
+    /// Has the first [watch](Self::watch) claim these attachments of an earlier process, if need be.
+    pub fn inherit(&mut self, attachments: Vec<Attachment>) {
+        self.watched.0.list = attachments;
+    }
+
     /// Shows the manager attachments that it may have forgotten. Returns those that are valid, or that it
     /// cannot judge yet.
     pub fn claim(&mut self, attachments: &[Attachment]) -> Result<Vec<AttachmentId>, Error> {
