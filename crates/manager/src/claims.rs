@@ -84,6 +84,9 @@ fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
     if is_known || may_have_ended || !is_awaited(registry, id, volume) {
         return is_attached;
     }
+    let Some(node) = register(registry, key, claim) else {
+        return false;
+    };
     // Its node has changed its key, and no server has shown the revocation of the old one yet.
     let owner = registry
         .attachments
@@ -92,9 +95,6 @@ fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
     if owner.is_some_and(|it| it != key && registry.is_registered(&it)) {
         return true;
     }
-    let Some(node) = register(registry, key, claim) else {
-        return false;
-    };
 
     let entry = match (is_standby, claim.is_standby) {
         _ if let Some(id) = claim.snapshot => AttachmentEntry::of_snapshot(volume, id, node),

@@ -104,11 +104,18 @@ pub struct Grants {
     /// Only grants of this epoch are. It rises when `fenced` is full, and the clients that are still
     /// attached then get new grants with their next credentials.
     pub epoch: u64,
-    /// The attachments that have ended in this epoch, and the [processes](Claim::id) that were replaced.
+    /// The attachments that have ended in this epoch, and the [processes](Claim::id) and
+    /// [keys](Self::id_of_key) that were replaced.
     pub fenced: Vec<AttachmentId>,
 }
 
 impl Grants {
     /// The most attachments that one epoch fences.
     pub const MAX_FENCED: usize = 64;
+
+    /// Stands in [`Self::fenced`] for all grants to a key that was changed. Its highest bit is clear, so no
+    /// liar can choose an incarnation that has the same [id](Claim::id).
+    pub fn id_of_key(key: &PublicKey) -> AttachmentId {
+        AttachmentId(u64::from_le_bytes(key.0.as_chunks().0[0]) >> 2 | 1 << 62)
+    }
 }

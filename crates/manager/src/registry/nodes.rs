@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{AttachmentId, Refusal, Role};
-use stonework_map::{GroupId, PublicKey};
+use stonework_map::{Grants, GroupId, PublicKey};
 
 use super::{AttachmentEntry, Event, NodeEntry, Principal, Registry};
 use crate::audit::audit;
@@ -104,8 +104,7 @@ impl Registry {
                 self.want_fence(volume);
                 // Any attached host can relay an entry that the old key has signed, while its grant is valid.
                 if access.may_write() {
-                    let entry = self.want(volume);
-                    (entry.has_unknown_grants, entry.must_void_unknown_grants) = (true, true);
+                    (self.want(volume).ended_attachments).push(Grants::id_of_key(&old));
                 }
             }
         }

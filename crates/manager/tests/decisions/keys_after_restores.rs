@@ -119,29 +119,36 @@ fn find(world: &mut World, caller: &str, volume: &str) -> Attachment {
 
 #[test]
 fn a_node_with_a_new_key_keeps_its_volumes_if_it_calls_before_the_servers() {
+    call_once_with_a_new_key(&["old", "new"]);
+    call_once_with_a_new_key(&["old"]);
+}
+
+/// Only the first of the volumes is attached in the back-up.
+fn call_once_with_a_new_key(volumes: &[&str]) {
     let mut world = World::new(6);
     let (name, key, role) = ("c".into(), key("c").public(), Role::Client);
     (world.admin(AdminRequest::AddNode { name, key, role })).unwrap();
-    let volumes = ["old", "new"];
     for volume in volumes {
         world.create(volume, MIB).unwrap();
     }
     world.admin(attach("old", "c", false)).unwrap();
     let backup = world.manager.copy();
     change_key(&mut world, "c", "c again");
-    world.admin(attach("new", "c", false)).unwrap();
+    for volume in &volumes[1..] {
+        world.admin(attach(volume, "c", false)).unwrap();
+    }
     world.run(5 * SECOND);
-    let claims = volumes.map(|volume| find(&mut world, "c again", volume));
+    let claims = Vec::from_iter(volumes.iter().map(|it| find(&mut world, "c again", it)));
 
     world.start_manager_on(backup, Provenance::Backup);
     world.hold_heartbeats(3 * SECOND);
     world.run(2 * SECOND);
-    let claim = NodeRequest::Claim(claims.to_vec());
+    let claim = NodeRequest::Claim(claims.clone());
     _ = world.call("c again", Request::Node(claim));
     world.run(5 * SECOND);
     world.resume(false).unwrap();
 
-    for (volume, claim) in volumes.into_iter().zip(claims) {
+    for (volume, claim) in volumes.iter().zip(claims) {
         assert_eq!(find(&mut world, "c again", volume).id, claim.id);
         assert_eq!(world.view(volume).attachments[0].node, "c");
     }
@@ -170,4 +177,21 @@ fn a_sharers_revocation_is_confirmed_only_once_its_grant_is_void() {
     world.servers.iter_mut().for_each(|it| it.is_deaf = false);
     world.run_until(|world| world.admin(check.clone()).is_ok());
     assert!(!world.record("v").honours(grant.claim()));
+}
+
+#[test]
+fn a_change_of_key_voids_no_other_nodes_grant() {
+    let mut world = World::with_volume(6);
+    world.snap("v@a");
+    let id = world.open_snapshot(B, "v@a");
+    world.hosts[B].is_cut_off = true;
+    change_key(&mut world, "a", "a again");
+    world.run(5 * SECOND);
+
+    let (offset, length) = (0, 4096);
+    let read = world.request_of_snapshot(B, id, stonework_volume::Request::Read { offset, length });
+    let Ok(stonework_volume::Reply::Read { data, .. }) = world.wait_for(read) else {
+        panic!()
+    };
+    assert_eq!(data.into_bytes()[0], 1);
 }
