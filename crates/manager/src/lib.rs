@@ -25,6 +25,7 @@ mod names;
 mod new_volumes;
 mod origin;
 mod planner;
+mod probation;
 mod promises;
 mod quotas;
 mod records;

@@ -15,6 +15,7 @@
 //! | [`Upkeep`] | when a log is retired, and when the steward closes one | no |
 //! | [`Planner`] | where shards go, and when a member is replaced | no |
 //! | [`Recovery`] | relearning what an old copy of the state lacks | no |
+//! | [`Probation`] | the admins that wait for the servers' first reports | no |
 //! | [`Claims`] | the attachments that hosts have claimed, until they can be judged | no |
 //! | [`LongPolls`] | the requests that wait, and the responses that are ready | no |
 //! | [`Rights`] | what the bearers of API tokens may ask and see | no |
@@ -43,6 +44,7 @@ use crate::heartbeats::Heartbeats;
 use crate::liveness::Liveness;
 use crate::long_polls::{Link, LongPolls};
 use crate::planner::Planner;
+use crate::probation::Probation;
 use crate::quotas::Quotas;
 use crate::records::{Parts, Records, Sender, Stale, Ticket};
 use crate::recovery::Recovery;
@@ -112,6 +114,7 @@ pub(crate) struct Manager {
     upkeep: Upkeep,
     planner: Planner,
     recovery: Recovery,
+    probation: Probation,
     claims: Claims,
     polls: LongPolls<Held>,
     rights: Rights,
@@ -150,6 +153,7 @@ impl Manager {
             upkeep: Upkeep::new(&settings),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
+            probation: Probation::new(&registry),
             claims: Claims::default(),
             polls: LongPolls::new(),
             rights: Rights::default(),

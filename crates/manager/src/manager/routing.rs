@@ -9,6 +9,7 @@ use stonework_map::{Petition, PublicKey};
 use super::{Awaited, Held, Manager};
 use crate::audit::{act_as, audit};
 use crate::long_polls::Link;
+use crate::probation::Probation;
 use crate::records::{Sender, Ticket};
 use crate::recovery::{self};
 use crate::registry::Principal;
@@ -46,7 +47,8 @@ impl Manager {
             }
             self.take_shown(key, report);
         } else if self.check_undoubted(key, &request).is_err() {
-            let until = self.liveness.now() + DOUBT_WAIT;
+            // After a takeover, the servers may take longer to find this manager.
+            let until = (self.liveness.now() + DOUBT_WAIT).max(self.liveness.grace_period_end());
             self.polls.hold(link, until, Held::Doubted(key, request));
             return Ok(None);
         } else if !self.registry.is_current() {
@@ -74,7 +76,13 @@ impl Manager {
 
         match (principal, request) {
             (Some(Principal::Server(server)), Request::Heartbeat(report)) => {
-                self.handle_report(link, server, *report).map(|()| None)
+                self.handle_report(link, server, *report)?;
+                if self.probation.review(&self.registry, &self.liveness)
+                    && !self.registry.doubts_admins()
+                {
+                    self.release_doubted_requests();
+                }
+                Ok(None)
             }
             (Some(Principal::Node(node)), Request::Node(request)) => {
                 if let Some(until) = self.spares_log_until(&request) {
@@ -134,6 +142,7 @@ impl Manager {
             }
             (_, Request::Vouch(admin)) if key == self.registry.meta.manager => {
                 self.registry.vouch_for(&admin);
+                self.probation.vouch_for(&admin);
                 audit!(WARN, %admin, "the manager's key has vouched for an admin");
                 Ok(Some(Reply::Done))
             }
@@ -163,7 +172,15 @@ impl Manager {
     /// Refuses the request of an admin who may be revoked, and the use of such an admin's token.
     pub(super) fn check_undoubted(&self, key: PublicKey, request: &Request) -> Result<(), Refusal> {
         let admin = match request {
+            Request::Admin(request) if Probation::allows(request) => {
+                return self.registry.check_undoubted(&key);
+            }
             Request::Admin(_) | Request::Once(..) => Some(key),
+            Request::Bearer(bearer) => {
+                let token = self.registry.api_tokens.get(&bearer.secret.hash());
+                let mut keys = token.into_iter().flat_map(|it| &it.rests_on);
+                return keys.try_for_each(|it| self.probation.check(it));
+            }
             Request::Join { name, secret } => {
                 let token = self.registry.tokens.get(name);
                 token
@@ -172,7 +189,9 @@ impl Manager {
             }
             _ => None,
         };
-        admin.map_or(Ok(()), |it| self.registry.check_undoubted(&it))
+        admin.map_or(Ok(()), |it| {
+            (self.registry.check_undoubted(&it)).and(self.probation.check(&it))
+        })
     }
 
     pub(super) fn review_doubts(&mut self) {
@@ -180,10 +199,14 @@ impl Manager {
             self.recovery
                 .review_doubts(&mut self.registry, &self.liveness);
             if !self.registry.doubts_admins() {
-                let is_doubted = |held: &Held| matches!(held, Held::Doubted(..));
-                self.polls.expedite_all(self.liveness.now(), is_doubted);
+                self.release_doubted_requests();
             }
         }
+    }
+
+    fn release_doubted_requests(&mut self) {
+        let is_doubted = |held: &Held| matches!(held, Held::Doubted(..));
+        self.polls.expedite_all(self.liveness.now(), is_doubted);
     }
 
     /// Refuses what a manager could get wrong while its state is out of date.

@@ -21,6 +21,10 @@ impl Registry {
         self.principals.get(key) == Some(&Principal::Admin)
     }
 
+    pub(crate) fn admins(&self) -> impl Iterator<Item = PublicKey> {
+        (self.principals.keys().copied()).filter(|it| self.is_admin(it))
+    }
+
     pub(crate) fn is_listed_as_admin(&self, key: &PublicKey) -> bool {
         self.listed_admins.contains(key)
     }
@@ -105,6 +109,17 @@ impl Registry {
             name,
             server,
         }));
+    }
+
+    /// A right has ended that no key's revocation tells of. The servers get that of a key which nobody has, so
+    /// that a snapshot from before finds itself out of date. Its recovery then voids every such right.
+    pub(crate) fn note_ended_right(&mut self, right: &str) {
+        let number = self.meta.last_number.to_le_bytes();
+        let key = PublicKey(blake3::derive_key(
+            "stonework 1 key of an ended right",
+            &number,
+        ));
+        self.retire_key(key, right, None);
     }
 
     pub(super) fn keep_revocation(&mut self, revocation: &Verified<Revocation>) {

@@ -43,6 +43,9 @@ pub(crate) fn remove(registry: &mut Registry, name: &str, force: bool) -> Result
         );
     }
 
+    if registry.nodes[name].role == Role::Admin {
+        registry.note_ended_right(&format!("the admin {name}"));
+    }
     registry.remove_node(name);
     Ok(())
 }

@@ -68,6 +68,7 @@ pub(crate) fn apply(
                 // A mistyped name must not pass for a token that is revoked.
                 return Err(names::not_found("api-token", &name));
             }
+            registry.note_ended_right(&format!("the API token {name}"));
             audit!(WARN, token = name, "revoked an API token");
         }
         ShowToken { hash } => {

@@ -18,6 +18,7 @@ mod log_placement;
 mod lost_managers;
 mod lying_hosts;
 mod lying_servers;
+mod manager_snapshots;
 mod membership;
 mod neighbours;
 mod new_volumes;

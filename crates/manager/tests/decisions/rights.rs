@@ -48,7 +48,7 @@ fn add_servers(world: &mut World, indexes: Range<usize>) {
 }
 
 /// The manager starts on a copy from before an admin was revoked, while every server is down.
-fn forget_a_thief(mut world: World, provenance: Provenance) -> World {
+pub fn forget_a_thief(mut world: World, provenance: Provenance) -> World {
     add_thief(&mut world);
     let copy = world.manager.copy();
     revoke(&mut world, "thief");
@@ -61,15 +61,25 @@ fn forget_a_thief(mut world: World, provenance: Provenance) -> World {
 
 #[track_caller]
 fn assert_thief_is_refused(world: &mut World) {
+    assert_thief_is_not_obeyed(world);
+    let status = Request::Admin(AdminRequest::Status { sync_check: 0 });
+    assert!(
+        world.call("thief", status).is_err(),
+        "a revoked admin is told the health"
+    );
+}
+
+#[track_caller]
+pub fn assert_thief_is_not_obeyed(world: &mut World) {
     let (name, key, domain) = ("own".into(), key("own").public(), "own".into());
     for request in [
         AdminRequest::AddServer { name, key, domain },
         AdminRequest::Resume { force: true },
         AdminRequest::ListVolumes { after: None },
-        AdminRequest::Status { sync_check: 0 },
         AdminRequest::StartScrub,
     ] {
-        world.call("thief", Request::Admin(request)).unwrap_err();
+        let response = world.call("thief", Request::Admin(request));
+        assert!(response.is_err(), "a revoked admin is obeyed");
     }
     let (name, secret) = ("friend".into(), SECRET);
     world
@@ -111,71 +121,89 @@ fn forget_the_told_servers(untold: usize, provenance: Provenance) -> World {
 
 #[test]
 fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_change() {
-    for provenance in COPIES {
-        let mut world = World::new(6);
-        add_thief(&mut world);
-        revoke(&mut world, "thief");
-        (0..6).for_each(|index| world.kill(index));
-        world.start_manager_on(world.first_copy.clone(), provenance);
-        assert_thief_is_refused(&mut world);
-    }
+    COPIES
+        .into_iter()
+        .for_each(start_from_before_the_first_change);
+}
+
+pub fn start_from_before_the_first_change(provenance: Provenance) {
+    let mut world = World::new(6);
+    add_thief(&mut world);
+    revoke(&mut world, "thief");
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(world.first_copy.clone(), provenance);
+    assert_thief_is_refused(&mut world);
 }
 
 #[test]
 fn a_revoked_admin_lists_no_volumes_on_an_old_copy() {
-    for provenance in COPIES {
-        let mut world = forget_a_thief(World::with_volume(6), provenance);
-        assert_thief_is_refused(&mut world);
-        world
-            .call("thief", Request::Vouch(key("thief").public()))
-            .unwrap_err();
-        force_on(&mut world);
-        world.restart_manager();
-        assert_thief_is_refused(&mut world);
-    }
+    COPIES.into_iter().for_each(go_on_without_any_server);
+}
+
+pub fn go_on_without_any_server(provenance: Provenance) {
+    let mut world = forget_a_thief(World::with_volume(6), provenance);
+    assert_thief_is_refused(&mut world);
+    world
+        .call("thief", Request::Vouch(key("thief").public()))
+        .unwrap_err();
+    force_on(&mut world);
+    world.restart_manager();
+    assert_thief_is_refused(&mut world);
 }
 
 #[test]
 fn a_first_volume_and_a_further_recovery_do_not_help_a_revoked_admin() {
-    for provenance in COPIES {
-        let mut world = make_a_first_volume_on_new_servers(provenance);
-        world.start_manager_on(world.manager.copy(), Provenance::Backup);
-        world.run(5 * SECOND);
-        force_on(&mut world);
-        assert_thief_is_refused(&mut world);
-    }
+    COPIES
+        .into_iter()
+        .for_each(recover_again_after_a_first_volume);
+}
+
+pub fn recover_again_after_a_first_volume(provenance: Provenance) {
+    let mut world = make_a_first_volume_on_new_servers(provenance);
+    world.start_manager_on(world.manager.copy(), Provenance::Backup);
+    world.run(5 * SECOND);
+    force_on(&mut world);
+    assert_thief_is_refused(&mut world);
 }
 
 #[test]
 fn servers_that_return_do_not_help_a_revoked_admin_before_they_show_their_records() {
-    for provenance in COPIES {
-        let mut world = make_a_first_volume_on_new_servers(provenance);
-        (0..6).for_each(|index| world.start(index));
-        assert_thief_is_refused(&mut world);
+    COPIES.into_iter().for_each(let_the_servers_return);
+}
 
-        let mut world = forget_a_thief(World::with_volume(6), provenance);
-        (0..6).for_each(|index| world.start(index));
-        assert_thief_is_refused(&mut world);
-        world.run_until(|world| world.resume(false).is_ok());
-    }
+pub fn let_the_servers_return(provenance: Provenance) {
+    let mut world = make_a_first_volume_on_new_servers(provenance);
+    (0..6).for_each(|index| world.start(index));
+    assert_thief_is_refused(&mut world);
+
+    let mut world = forget_a_thief(World::with_volume(6), provenance);
+    (0..6).for_each(|index| world.start(index));
+    assert_thief_is_refused(&mut world);
+    world.run_until(|world| world.resume(false).is_ok());
 }
 
 #[test]
 fn untold_servers_do_not_help_a_revoked_admin_that_is_in_the_managers_file() {
-    for provenance in COPIES {
-        assert_thief_is_refused(&mut forget_the_told_servers(2, provenance));
-    }
+    COPIES.into_iter().for_each(hear_only_untold_servers);
+}
+
+pub fn hear_only_untold_servers(provenance: Provenance) {
+    assert_thief_is_refused(&mut forget_the_told_servers(2, provenance));
 }
 
 #[test]
 fn a_first_volume_on_untold_servers_does_not_help_a_revoked_admin() {
-    for provenance in COPIES {
-        let mut world = forget_the_told_servers(6, provenance);
-        force_on(&mut world);
-        world.create("v", MIB).unwrap();
-        world.run(5 * SECOND);
-        assert_thief_is_refused(&mut world);
-    }
+    COPIES
+        .into_iter()
+        .for_each(make_a_first_volume_on_untold_servers);
+}
+
+pub fn make_a_first_volume_on_untold_servers(provenance: Provenance) {
+    let mut world = forget_the_told_servers(6, provenance);
+    force_on(&mut world);
+    world.create("v", MIB).unwrap();
+    world.run(5 * SECOND);
+    assert_thief_is_refused(&mut world);
 }
 
 #[test]
@@ -268,22 +296,26 @@ fn give_one_name_twice(world: &mut World) -> DatabaseCopy {
 
 #[test]
 fn a_name_waits_for_its_id_though_two_copies_share_no_server() {
-    for provenance in COPIES {
-        let mut world = World::new(13);
-        let first = give_one_name_twice(&mut world);
-        (7..15).for_each(|index| world.kill(index));
-        world.start_manager_on(first, provenance);
-        (0..7).for_each(|index| world.start(index));
-        world.run(5 * SECOND);
-        world.vouch_for("manager");
-        world.admin(AdminRequest::Resume { force: false }).unwrap();
-        world.restart_manager();
-        assert_eq!(world.attach(A, "v", false), Err(RefusalKind::Invalid));
+    COPIES
+        .into_iter()
+        .for_each(start_on_the_first_of_two_copies);
+}
 
-        let (name, id) = ("v".into(), world.view("v").id);
-        world.admin(AdminRequest::ConfirmName { name, id }).unwrap();
-        world.attach(A, "v", false).unwrap();
-    }
+pub fn start_on_the_first_of_two_copies(provenance: Provenance) {
+    let mut world = World::new(13);
+    let first = give_one_name_twice(&mut world);
+    (7..15).for_each(|index| world.kill(index));
+    world.start_manager_on(first, provenance);
+    (0..7).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    world.vouch_for("manager");
+    world.admin(AdminRequest::Resume { force: false }).unwrap();
+    world.restart_manager();
+    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::Invalid));
+
+    let (name, id) = ("v".into(), world.view("v").id);
+    world.admin(AdminRequest::ConfirmName { name, id }).unwrap();
+    world.attach(A, "v", false).unwrap();
 }
 
 #[test]
@@ -361,16 +393,6 @@ fn a_detach_also_ends_an_attachment_that_has_yet_to_be_claimed() {
     world.start_manager_on(backup, Provenance::Backup);
     world.run(5 * SECOND);
     assert!(!is_kept(&mut world, "a", &forgotten));
-}
-
-/// An open bug: an ordinary start trusts the database.
-#[test]
-#[should_panic(expected = "a revoked admin has listed the volumes")]
-fn a_revoked_admin_lists_no_volumes_on_a_snapshot() {
-    let mut world = forget_a_thief(World::with_volume(6), Provenance::Snapshot);
-    let list = Request::Admin(AdminRequest::ListVolumes { after: None });
-    let response = world.call("thief", list);
-    assert!(response.is_err(), "a revoked admin has listed the volumes");
 }
 
 #[test]

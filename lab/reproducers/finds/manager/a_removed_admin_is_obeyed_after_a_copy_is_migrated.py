@@ -26,12 +26,18 @@ def case(control):
         subprocess.run(["cp", "-a", f"{c.d}/mgr", f"{c.d}/copy"], check=True)
         c.start("manager")
         c.wait_ok()
+        # The servers would otherwise tell the copy that it is old.
+        servers = [f"s{index}" for index in range(6)]
+        for name in servers:
+            c.stop(name)
         c.must("node", "remove", "ann")
         c.must("revoke", "bob")
 
         c.stop("manager")
         shutil.rmtree(f"{c.d}/mgr")
         os.rename(f"{c.d}/copy", f"{c.d}/mgr")
+        for name in servers:
+            c.start(name)
         if control:
             c.start("manager")
             c.wait(lambda: c.run("volume", "list")[0] == 0)
