@@ -4,10 +4,10 @@
 
 **How it showed.** A gateway's key was changed after a back-up. After the restore, running guests on other hosts lost the volumes that they shared with it.
 
-**Cause.** A change of key now turns the epoch of grants, which set off [2335](2335-a-restore-takes-a-volume-from-its-running-guest.md).
+**Cause.** A change of key turned the epoch of grants, which set off [2335](2335-a-restore-takes-a-volume-from-its-running-guest.md).
 
-**Fix.** That of 2335.
+**Fix.** That of 2335. A gateway that restarted while the manager was away still lost those attachments, since it had its proofs only in memory. It now keeps them in the file `proofs` under `state_dir`.
 
-**What remains.** A gateway that restarts while the manager is away has no proof, and still loses those attachments. The finder saw that. We keep 2200, since the bug that it cured overwrote data.
+**Cost.** A thread of the gateway writes that file whenever a proof changes.
 
-**Test.** `a_restore_takes_a_sharers_disk_after_anothers_change_of_key.py`, which failed 2 of 2 times before.
+**Tests.** `a_restore_takes_a_sharers_disk_after_anothers_change_of_key.py` and `a_gateway_that_restarts_in_a_restore_loses_its_volumes.py`.

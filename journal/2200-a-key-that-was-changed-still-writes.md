@@ -6,10 +6,10 @@
 
 **Cause.** The change of a key only fenced the log. The attachment and the epoch of grants stayed, so every later log honoured the old key's grant. Servers check revocations for the caller, and not for an entry's author.
 
-**Fix.** The fence also begins a new epoch of grants, in each volume that the node may write. The change is confirmed only once those fences hold. A check of authors at the servers would not do, since readers must judge alike.
+**Fix.** The fence also voids the old key's grants, in each volume that the node may write. At first a new epoch did that, which caused entry 2394. The change is confirmed only once those fences hold. A check of authors at the servers would not do, since readers must judge alike.
 
-Removing or revoking a node ends its attachments, which has always voided their grants. By reading, the confirmation of `revoke` still does not wait for those records.
+Removing or revoking a node ends its attachments, which has always voided their grants.
 
 **Test.** `a_reader_cannot_write_with_a_sharers_key_that_was_changed`.
 
-**Cost.** The volume's other hosts need new grants from the manager. The change stays unconfirmed while one of those logs lacks a quorum.
+**Cost.** The change stays unconfirmed while one of those logs lacks a quorum.

@@ -2,14 +2,13 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A volume was created and deleted between the back-up and the restore. At any time after `resume`, one server returned with a disk from when that volume existed. The manager began a recovery and raised no quota, so the guest of another volume hung.
 
-`one_old_disk_stops_all_guests_after_a_restore.py`. **Hang.** P7, P24. **One faulty server.**
+**Cause.** The record of a volume that the state lacked passed for proof that the state was old, though the last recovery had already settled that.
 
-- **Trigger.** A volume was created and deleted between the back-up and the restore, and `resume` succeeded without `--force`. At any later time, one server returns with a disk from when that volume existed.
-- **Seen.** The manager begins a recovery, raises no quota, and the guest of another volume hangs. P56 allows the recovery, but the state lacked nothing that was live.
-- **Cause.** As in 5, deletions are not relearned, so the old record passes for news (`crates/manager/src/recovery.rs:122-134`). By the code, any key that has kept such a record can do the same, once for each (`crates/manager/src/manager.rs:396-400`).
-- **Showed** 3 of 3. Control: 0 of 3.
-- **Fix.** That of 5. Or, for an id below `resumed_at`, ask the record's log before a recovery is begun.
+**Fix.** An unknown volume that is older than the last recovery is adopted without a new one. Its log is then asked, and tells of the deletion. Ignoring such a record would not do, since after `resume --force` the volume may be live.
+This also ends the second `resume` of entry 1990.
 
-**Test.** `lab/reproducers/finds/manager/one_old_disk_stops_all_guests_after_a_restore.py`, which is expected to fail.
+**Cost.** A deleted volume is listed until its log has answered. Its name is refused meanwhile, as every unconfirmed one is.
+
+**Tests.** `a_volume_that_came_and_went_after_the_back_up_causes_no_second_recovery` and `one_old_disk_stops_all_guests_after_a_restore.py`.

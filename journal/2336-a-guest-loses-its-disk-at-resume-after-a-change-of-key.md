@@ -2,14 +2,13 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** After the back-up, a gateway got a new key and one more attachment. It reached the restored manager before any server did. At `resume`, the guest of its older volume lost its disk.
 
-`a_guest_loses_its_disk_at_resume_after_a_change_of_key.py`. **Other promise, as in 4.** P85. **Ordinary fault.**
+**Cause.** The old key was not yet known as revoked, so the new one was registered as another node. The older attachment stayed in the index of the old name, which `resume` removed.
+A new key with only older attachments was not registered at all, so it lost them unless it called again before `resume`.
 
-- **Trigger.** After the back-up the gateway gets a new key and one more attachment. It reaches the restored manager before any server's heartbeat does.
-- **Cause.** The claim of the new attachment registers the key as `recovered-node-…` (`crates/manager/src/claims.rs:141-144`). The old attachment stays in the index of the old name, also if it is claimed, since `set_attachment`
-  unindexes only the new entry's node (`crates/manager/src/registry/attachments.rs:276-287`). `resume` removes the old name, and so detaches it (`crates/manager/src/recovery.rs:321-327`).
-- **Showed** 3 of 3 with the servers 3 s late; 0 of 9 with the order left to chance. Control: 0 of 3.
-- **Fix.** Put such a claim off until the revocations are known, and unindex the old entry's node.
+The script had stopped showing this. By reading, that is because the new epoch of entry 2200 made the restore forget the older attachment, which was then claimed anew. The deterministic test still failed.
 
-**Test.** `lab/reproducers/finds/manager/a_guest_loses_its_disk_at_resume_after_a_change_of_key.py`, which is expected to fail.
+**Fix.** Any genuine claim registers the new key, under a provisional name that ends with the one it claims. Once the old key's revocation is relearned, the newcomer takes the name and its attachments (`registry/namesakes.rs`).
+
+**Tests.** `a_node_with_a_new_key_keeps_its_volumes_if_it_calls_before_the_servers` and `a_guest_loses_its_disk_at_resume_after_a_change_of_key.py`.

@@ -2,15 +2,12 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** After the back-up, every server's key was changed, and then another key. All servers ran, and the restored manager heard none. `resume` failed, and the guest stalled at the end of its quota.
 
-`a_restore_never_ends_after_a_rotation_of_keys.py`. **Hang.** P85, P88. **Plain use, and the loss of the manager.**
+**Cause.** A new key is enrolled only once the old one is known as revoked. Unasked, a server showed only its newest revocation, and the manager asked only the servers that it knew.
 
-- **Trigger.** After the back-up every server's key is changed, and then any other key is changed or revoked (here the gateway's).
-- **Seen.** All servers run, and none is ever heard. `resume` fails, and the guest stalls at the end of its quota. `resume --force --manager-key` leaves all servers down, and cuts the guest off.
-- **Cause.** A new key is enrolled only once the old one is known as revoked (`crates/manager/src/registry/relearning.rs:70`). Unasked, a server shows only its *newest* revocation
-  (`crates/control/src/revocation_list.rs:46`). The manager asks for the others only in answers to servers that it knows (`crates/manager/src/recovery.rs:224`).
-- **Showed** 3 of 3. Control, the gateway's key first: 0 of 4.
-- **Fix.** Have a server always show the revocations of its own former keys with its enrolment, or give enrolments a revision.
+**Fix.** Each report also shows the revocations of the server's own former keys. The manager takes a report's revocations first, then its enrolment, and then its other records.
 
-**Test.** `lab/reproducers/finds/manager/a_restore_never_ends_after_a_rotation_of_keys.py`, which is expected to fail.
+**Cost.** A report carries one revocation for each former key, up to 128.
+
+**Tests.** `a_restore_ends_after_a_rotation_of_all_keys`, and `a_restore_never_ends_after_a_rotation_of_keys.py`, which failed 2 of 2 times just before the fix.

@@ -2,12 +2,13 @@
 
 **Found by** an independent test of the manager and its restores, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** After the back-up, a dead s0 was removed, and its successor joined under the same name. After the restore, `revoke s0` succeeded and hit the dead one.
 
-`revoke_misses_a_server_whose_name_was_used_again.py`. **Security, minor.** P86, P104. **Plain use, and the loss of the manager.**
+**Cause.** The back-up's server kept the name, and the live one became `recovered-server-8`.
 
-- **Trigger.** After the back-up a dead s0 is removed, and its successor joins under the same name.
-- **Cause.** The dead one gets the name back, and the live one becomes `recovered-server-8` (`crates/manager/src/registry/relearning.rs:90`). `resume` does print that, but not that `s0` now means another server.
-- **Showed** 3 of 3. Control: 0 of 3. **Fix.** As for volumes: a name that two bear means neither, or the later id.
+**Fix.** The name goes to the one server that claims it with a good key, which [2340](2340-a-removed-server-is-let-in-again-after-a-restore.md) makes known. If two do, it means neither until an admin renames one.
+A provisional name ends with the claimed one. So the claim outlasts a restart without a new field, and the order of the calls does not matter.
 
-**Test.** `lab/reproducers/finds/manager/revoke_misses_a_server_whose_name_was_used_again.py`, which is expected to fail.
+`manager rename` also moved a server out of the rack that it had shown. It now keeps that.
+
+**Tests.** `a_successor_gets_its_name_back`, `a_name_that_two_servers_with_good_keys_bear_means_neither` and `revoke_misses_a_server_whose_name_was_used_again.py`.

@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the fixes of keys, moves and the salvage, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** One gateway read a snapshot, and was paused while the holder's key was changed. The manager died, and the reads then hung.
 
-`a_snapshots_reader_hangs_without_the_manager_after_a_change_of_key.py`. **Caused by 02b67310, as a new trigger of the open bug 2313.** P130, P43.
+**Cause.** The fix of [2200](2200-a-key-that-was-changed-still-writes.md) voided every grant of the volume, and only the manager gives new ones.
 
-The reader's gateway misses the turn of the epoch, and only the manager gives new grants. Journal 2200 names that need as a cost.
+**Fix.** The record's list of ended attachments gets an id that stands for the old key, and no grant to that key is honoured. The epoch stays, unless the list is full. The record's format is unchanged, but servers must know the new rule.
 
-**Test.** `lab/reproducers/finds/salvage/a_snapshots_reader_hangs_without_the_manager_after_a_change_of_key.py`, which is expected to fail.
+**Tests.** `a_change_of_key_voids_no_other_nodes_grant`, and `a_snapshots_reader_hangs_without_the_manager_after_a_change_of_key.py`, which failed 2 of 2 times before.

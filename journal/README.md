@@ -271,4 +271,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2396](2396-a-claim-whose-gateway-dies-in-mkfs-never-mounts-elsewhere.md) | A claim whose gateway dies in mkfs never mounts elsewhere |
 | [2397](2397-a-detached-pod-hangs-while-its-gateway-is-paused.md) | A detached pod hangs while its gateway is paused |
 | [2400](2400-a-search-of-lost-managers.md) | A search of lost managers |
+| [2420](2420-revoke-was-confirmed-while-a-grant-was-valid.md) | `revoke` was confirmed while the node's grant was valid |
+| [2421](2421-no-segment-is-stored-under-a-grant-to-read.md) | No segment is stored under a grant to read |
+| [2422](2422-a-snapshot-obeys-a-revoked-admin.md) | A manager on a snapshot obeys a revoked admin |
 | [2440](2440-a-sharer-waits-for-room.md) | A sharer waits for room, and is not told ENOSPC |

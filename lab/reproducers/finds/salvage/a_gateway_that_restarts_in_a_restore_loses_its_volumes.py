@@ -1,7 +1,7 @@
 """A gateway keeps its attachments through a restore, also if it restarts meanwhile (P85, P22).
 
 1. g0 and g1 share a volume, and the manager is backed up.
-2. The manager restarts, and detaches g0. That begins a new epoch of grants. The guest on g1 goes on writing.
+2. A first restore begins a new epoch of grants. The guest on g1 goes on writing.
 3. The manager is lost, and g1 restarts. After `resume`, the guest's URI must work.
 
 With `control` the gateway does not restart.
@@ -18,11 +18,10 @@ def play():
         c.sh("volume", "create", "v", "--size", "16M")
         c.attach("v", 0, "--mode", "shared")
         uri = c.attach("v", 1, "--mode", "shared")
+        assert not Nbd(uri).write(0, bytes(4096))
         c.back_up()
-        c.kill("manager")
-        c.start("manager")
-        c.wait(lambda: "v" in c.sh("volume", "list", check=False).split())
-        c.sh("volume", "detach", "v", "--node", "g0")
+        c.restore()
+        c.sh("manager", "resume")
         assert not Nbd(uri).write(0, b"a" * 4096)
         c.sh("status", "--wait-ok", 60)
         time.sleep(3)
