@@ -8,7 +8,7 @@
 
 **Fix.** The manager refuses a salvage unless each of the volume's groups can take a write. The other option, to decide again before the commit, needs a new generation, since the closer has used its marks by then. It was not tried.
 
-A verdict can still go stale if servers fail right after the consent, or in a volume that a restored manager has yet to relearn, whose groups it may not know. The consent covers that loss.
+[2460](2460-a-salvage-decides-again.md) later did that too.
 
 **Test.** `a_salvage_is_refused_while_no_commit_could_end_it`.
 

@@ -10,6 +10,6 @@
 
 **Cost.** Such a salvage is refused for the ten minutes in which the former disks are awaited. Its commit had to wait as long before.
 
-**What remains.** The root is that a closer does not decide again when members return. So servers that fail right after the consent can still leave a stale verdict.
+The root was that a closer did not decide again when members returned ([2460](2460-a-salvage-decides-again.md)).
 
 **Test.** `a_salvage_beside_blank_disks_drops_a_write_that_every_server_has.py`, which failed 2 of 2 times before.

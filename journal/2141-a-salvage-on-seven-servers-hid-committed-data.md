@@ -6,6 +6,6 @@
 
 **Cause.** By reading, `Survey::presumption` takes a server that is down, and is no lost member of the log, to have the segment.
 
-**Fix.** That of [2140](2140-a-salvage-beside-blank-disks-dropped-a-write.md) refuses this salvage until the server is back. The presumption stays, so by reading the bug can still show if the server is away for longer than the ten minutes for which the blank disks are kept out.
+**Fix.** That of [2140](2140-a-salvage-beside-blank-disks-dropped-a-write.md) refuses this salvage until the server is back. [2461](2461-a-salvage-presumed-a-segment.md) deletes the presumption.
 
 **Test.** `a_salvage_on_seven_servers_hides_committed_data.py`, which failed 2 of 2 times before.

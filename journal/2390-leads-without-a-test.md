@@ -4,16 +4,12 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
-| One `server remove --force` counts as consent for other members too, which only seem to have forgotten. With a liar, that could lose a write. | 2003 |
-| A salvage's verdict can go stale if servers fail right after the consent. | 2007 |
-| A salvage presumes that a server which is down, and not in the log, has every segment. | 2141 |
 | The repeats of API requests other than an attach are answered by name. | 2135 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | Rot in a journal's record of a removal still costs the server its logs. | 2002 |
 | A copy that QEMU regroups after a lost connection with `werror=stop` is not guarded, nor perhaps one that LUKS or qcow2 cuts anew. | 2120 |
 | `volume create` and the library do not wait for the servers, so a restore can lose a volume that was never written. | 2066 |
-| A dead leaver's drain can end before a second joiner is whole. | 2067 |
-| `server remove` may ignore the groups of a clone's ancestors. A restore drops the groups that a growth had yet to add. | |
+| A restore drops the groups that a growth had yet to add. | |
 | The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
 | A retry of the CSI driver's growth or clone succeeds without confirmation. A detach in doubt loses its key if the controller restarts. | 2029 |
 | Seen once: a repeated `DELETE` gave 204 while a newer volume had the name, and creating an empty volume gave 200 for a clone. | |

@@ -1,14 +1,20 @@
 # 2393: Writes hang beside two spares while a leaver is in maintenance
 
-**Found by** an independent test of the fixes of keys, moves and the salvage, by a model.
+**Found by** an independent test of the fixes of keys, moves and the salvage, by a model, on real processes. It was a regression of [2067](2067-a-leaver-that-was-only-switched-off-lost-its-copy.md).
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** A leaver was off for maintenance, and its joiner died. The joiner was not replaced, though a spare was up. When a further member died, neither was replaced, and writes hung.
 
-`writes_hang_beside_spares_while_a_leaver_is_in_maintenance.py`. **REGRESSION of 417ba715..81ddeef6. A hang, ordinary faults.** P26, P177.
+**Cause.** A leaver took its seat back only if it was up. One in maintenance was awaited, and any other dead one was dismissed. So that one was also called drained before its second joiner had the data, and deleted its copy if it came back.
 
-- **Trigger.** A leaver is off for maintenance, and its joiner dies. The joiner is not replaced, though a spare is up. When a further member dies, however much later, neither is replaced and writes hang. Before, both are replaced, and writes go on.
-- **Cause.** `give_up_joiner` (`planner/moves.rs`) sets `has_copy` by `is_in_maintenance`, and that branch acts only if the former member is up. `holds_up_other_moves` has no effect there. After the second death `try_dismiss_former` is no longer safe either, so it is too late to stop waiting. `status` does advise `server remove --force`.
+**Fix.** A dead leaver takes its seat back too, once n − f members are whole. The failed joiner is then dismissed after the next commit, and the shard moves from the leaver again. Only a leaver that an admin has removed is dismissed in its place.
 
-**Test.** `lab/reproducers/finds/salvage/writes_hang_beside_spares_while_a_leaver_is_in_maintenance.py`, which is expected to fail.
+| other option | why not |
+|---|---|
+| Dismiss the leaver | That is 2067 again. |
+| Abandon the joiner, and keep the leaver as the former member | The joiner may have signed for segments, and nothing is fetched from an abandoned seat. |
+| Two former members | It changes the group's record, and every reader of it. |
 
-The change that caused it stays, since without it the leaver deletes a healthy copy (2067).
+**Cost.** A second joiner begins one commit later. Until then the group has a dead member, so a further death in that time needs an admin.
+
+**Tests.** `a_dead_joiner_is_replaced_while_its_leaver_is_off_for_maintenance`, `a_dead_leaver_is_not_drained_before_its_second_joiner_has_all_the_data`, and `writes_hang_beside_spares_while_a_leaver_is_in_maintenance.py`.
+The spare in `a_leaver_in_maintenance_keeps_its_copy_when_its_joiner_dies` now stores nothing at first, since it would otherwise end the drain.

@@ -1,8 +1,8 @@
 //! A volume's next record, for each kind of change. `None` means that the change does nothing.
 
 use stonework_map::{
-    Afterwards, Commit, Credentials, Generation, GoodSignatures, Group, Log, LogId, LogSeat,
-    LostMembers, Mark, Mode, Pin, PinId, Pinned, PublicKey, Share, User, View, Volume,
+    Afterwards, Commit, Credentials, Generation, GoodSignatures, Group, Incarnation, Log, LogId,
+    LogSeat, LostMembers, Mark, Mode, Pin, PinId, Pinned, PublicKey, Share, User, View, Volume,
 };
 use stonework_mutant::mutant;
 
@@ -124,6 +124,20 @@ pub fn give_up_members(volume: &Volume, lost: LostMembers) -> Option<Volume> {
         next.log.lost_members = lost;
         next
     })
+}
+
+/// Has a record that is being made take a fenced log from its closer, and leave it to the steward.
+pub fn restart_close(next: Volume, steward: PublicKey) -> Volume {
+    assert!(next.log.is_fenced);
+    let user = User {
+        key: steward,
+        incarnation: Incarnation(next.revision.into()),
+    };
+    Volume {
+        generation: Generation(next.revision),
+        user: Some(user),
+        ..next
+    }
 }
 
 /// Deposes the user, and lets the servers discard everything.

@@ -327,28 +327,42 @@ impl LogPlacer<'_> {
         self.speakers(volume) >= volume.closing_quorum() && self.can_store(volume)
     }
 
-    /// The record that lets a close do without some members, if one is due. One liar could then hide an
-    /// acknowledged write, so it takes an admin's consent. That a member seems to have forgotten the log is
-    /// no proof of a fault, since its disk may come back. If the admin calls it off and a quorum is back,
-    /// the record names none again.
+    /// The record that changes which members a close does without, or has that close begin again, if one is due.
+    ///
+    /// A closer decides long before it commits, and what it has given up may be on a server that has come back
+    /// since. It has used its generation's marks by then, so the steward gets the volume in a new one.
     pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
-        let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
-        let is_given_up = |seat| entry(seat).is_some_and(|it| it.is_given_up);
+        let changed = self.change_of_lost_members(volume);
+        let has_decided =
+            volume.log.is_fenced && volume.user.is_some() && volume.log.lost_members.count() > 0;
+        if !has_decided || changed.is_none() && !self.liveness.has_return_in_generation(volume) {
+            return changed;
+        }
+        let next = changed.unwrap_or_else(|| next::copy(volume));
+        Some(next::restart_close(next, self.registry.meta.manager))
+    }
+
+    /// Without some members, one liar could hide an acknowledged write. So it takes an admin's consent for each of
+    /// them. That a member seems to have forgotten the log is no proof of a fault, since its disk may come back.
+    /// If the admin calls it off and a quorum is back, the record names none again.
+    fn change_of_lost_members(&self, volume: &Volume) -> Option<Volume> {
         let lost = (0..).zip(&volume.log.members).filter(|&(position, seat)| {
-            let is_gone = || {
-                volume.log.lost_members.contains(position)
-                    || !self.liveness.is_probably_up(seat.server)
-            };
-            is_given_up(seat) && is_gone()
-                || entry(seat).is_some_and(|it| it.standing.has_forgotten(*seat))
+            self.registry
+                .servers
+                .get(&seat.server)
+                .is_some_and(|entry| {
+                    entry.is_given_up
+                        && (volume.log.lost_members.contains(position)
+                            || !self.liveness.is_probably_up(seat.server)
+                            || entry.standing.has_forgotten(*seat))
+                })
         });
-        let has_consent = lost.clone().any(|(_, seat)| is_given_up(seat));
         let lost = LostMembers::from_iter(lost.map(|(position, _)| position));
 
         // Beyond 2f, writes may be lost though nobody lies, and that takes consent for the volume itself.
         let code = volume.code.log();
         let counts = code.faults() + 1..=2 * code.faults();
-        let given_up = Some(lost).filter(|_| has_consent && counts.contains(&lost.count()));
+        let given_up = Some(lost).filter(|_| counts.contains(&lost.count()));
         let has_quorum = || self.speakers(volume) >= code.quorum();
         let salvaged = (self.registry.volumes[&volume.id].salvaged_log)
             .filter(|&(log, _)| log == volume.log.id && !has_quorum());

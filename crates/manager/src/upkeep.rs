@@ -109,6 +109,8 @@ pub(crate) struct Upkeep {
     last_settled: VolumeId,
     /// The epochs that each volume named when it was last looked at, and the first revision seen with them.
     answered_at: BTreeMap<VolumeId, (Vec<Epoch>, u64)>,
+    /// The same for the groups from which each clone inherits, with the first revision that was signed later.
+    inherited_at: BTreeMap<VolumeId, (Vec<Epoch>, u64)>,
 }
 
 impl Upkeep {
@@ -125,6 +127,7 @@ impl Upkeep {
             awaited: BTreeSet::new(),
             last_settled: VolumeId::default(),
             answered_at: BTreeMap::new(),
+            inherited_at: BTreeMap::new(),
         }
     }
 
@@ -171,6 +174,7 @@ impl Upkeep {
     pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
         if new.is_deleted {
             self.answered_at.remove(&new.id);
+            self.inherited_at.remove(&new.id);
             self.watches.remove(&new.id);
         }
         if old.log.id != new.log.id
@@ -193,6 +197,19 @@ impl Upkeep {
         let seen = self.answered_at.entry(volume.id).or_default();
         if seen.0 != epochs {
             *seen = (epochs, volume.revision);
+        }
+        seen.1
+    }
+
+    /// The revision from which on a clone's records have come with today's epochs of the groups from which it
+    /// inherits. A move there calls for no record of the clone, so this has its log retired to get one.
+    pub(crate) fn inherited_at(&mut self, registry: &Registry, volume: &Volume) -> u64 {
+        let catalogs = volume.ancestors().iter().flat_map(|it| &it.catalogs);
+        let epochs = Vec::from_iter(catalogs.map(|(group, _)| registry.group(*group).epoch));
+        let seen = self.inherited_at.entry(volume.id).or_default();
+        if seen.0 != epochs {
+            *seen = (epochs, volume.revision + 1);
+            self.due.insert(volume.id);
         }
         seen.1
     }
@@ -304,6 +321,7 @@ impl Upkeep {
             || placer.is_too_large(volume)
             || placer.quotas.is_owed_room(id, now)
             || self.is_old_shared_log(placer, volume)
+            || (self.inherited_at.get(&id)).is_some_and(|it| it.1 > volume.revision)
         {
             return placer.can_be_replaced(volume);
         }

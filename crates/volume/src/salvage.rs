@@ -2,12 +2,13 @@
 //!
 //! A notice outlives more losses than its segment does. A salvage that applied it all the same would hide
 //! committed blocks behind some that nobody can read. But a read also fails for passing reasons. So a column
-//! counts as lost only if its servers deny having it, or have been given up and stay down.
+//! counts as lost only if its servers deny having it, or have been given up or replaced and stay down. The
+//! salvage waits for any other server whose answer matters.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_map::{Line, Rows, ServerId};
+use stonework_map::{GroupId, Line, Rows, ServerId};
 use stonework_task::{Session, Time};
 use stonework_wire::{Body, Priority, Refusal};
 
@@ -62,7 +63,7 @@ impl<'a> Survey<'a> {
             let columns = |if_unknown: bool| {
                 let sources = group.sources().zip(&answers);
                 let having = sources.filter(|((_, seat), has_part)| {
-                    (has_part.or(self.presumption(seat.endpoint.server))).unwrap_or(if_unknown)
+                    has_part.unwrap_or(if_unknown && !self.is_gone(group.id, seat.endpoint.server))
                 });
                 let bits = having.fold(0u32, |bits, ((position, _), _)| bits | 1 << position);
                 bits.count_ones() as usize
@@ -82,11 +83,17 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Whether a server that has not answered counts as having its parts, or `None` while it is awaited.
-    fn presumption(&self, server: ServerId) -> Option<bool> {
-        let (context, volume) = (self.session.context(), self.session.volume());
-        let seat = volume.log.seat_of(server);
-        (context.is_down(server) && context.now() >= self.patience_ends)
-            .then(|| seat.is_none_or(|(position, _)| !volume.log.lost_members.contains(position)))
+    /// Whether a server that has not answered is no longer awaited.
+    fn is_gone(&self, group: GroupId, server: ServerId) -> bool {
+        let (context, credentials) = (self.session.context(), self.session.credentials());
+        let log = &credentials.volume.log;
+        let is_lost = (log.seat_of(server)).is_some_and(|(at, _)| log.lost_members.contains(at));
+        let mut members = credentials
+            .group(group)
+            .into_iter()
+            .flat_map(|it| &it.members);
+        context.is_down(server)
+            && context.now() >= self.patience_ends
+            && (is_lost || members.all(|seat| seat.endpoint.server != server))
     }
 }

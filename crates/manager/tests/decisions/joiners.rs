@@ -288,9 +288,45 @@ fn a_leaver_in_maintenance_keeps_its_copy_when_its_joiner_dies() {
     (world.admin(AdminRequest::SetMaintenance { names, seconds })).unwrap();
     [LEAVER, JOINER].into_iter().for_each(|it| world.kill(it));
     world.add_server("rack-0");
+    stores_nothing(&mut world.servers[SPARE]);
     world.run(2 * PATIENCE);
     assert!(!is_drained(&mut world));
 
     world.start(LEAVER);
+    world.servers[SPARE].disk.limit(u64::MAX);
     await_drain(&mut world, SPARE);
+}
+
+#[test]
+fn a_dead_leaver_is_not_drained_before_its_second_joiner_has_all_the_data() {
+    let mut world = with_data(6);
+    let held = world.stored_parts(LEAVER);
+    begin_drain(&mut world, stores_nothing);
+    world.kill(LEAVER);
+    world.add_server("rack-0");
+    stores_nothing(&mut world.servers[SPARE]);
+    world.run_until(|world| world.server_views()[JOINER].groups == 0);
+    world.run(GRACE / 2);
+    assert!(!is_drained(&mut world));
+
+    world.start(LEAVER);
+    world.run(10 * SECOND);
+    assert!(world.stored_parts(LEAVER) > held / 2);
+    world.servers[SPARE].disk.limit(u64::MAX);
+    await_drain(&mut world, SPARE);
+}
+
+#[test]
+fn a_dead_joiner_is_replaced_while_its_leaver_is_off_for_maintenance() {
+    let mut world = with_data(6);
+    begin_drain(&mut world, stores_nothing);
+    let (names, seconds) = (vec!["s0".into()], 3600);
+    (world.admin(AdminRequest::SetMaintenance { names, seconds })).unwrap();
+    [LEAVER, JOINER].into_iter().for_each(|it| world.kill(it));
+    world.add_server("rack-0");
+    world.run(3 * GRACE);
+
+    world.kill(1);
+    world.write(A, "v", 3 * MIB, MIB, 4).unwrap();
+    check_data(&mut world);
 }

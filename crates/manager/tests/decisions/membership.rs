@@ -348,3 +348,29 @@ fn all_members_are_drained_at_once_beside_a_joiner_that_is_never_whole() {
     });
     check_data(&mut world);
 }
+
+#[test]
+fn a_server_is_not_removed_before_the_host_of_a_clone_has_heard_that_it_has_left() {
+    let mut world = World::new(12);
+    world.create_on(A, "image", MIB);
+    world.fill(A, "image", 1, 1).unwrap();
+    world.snap("image@s");
+    world.detach("image");
+    let inherited = world.group_of("image");
+    crate::clones::clone(&mut world, "image@s", "clone").unwrap();
+    crate::clones::open(&mut world, B, "clone");
+    world.wait_ok();
+
+    let leaver = inherited[0];
+    assert!(!world.group_of("clone").contains(&leaver) && !world.log_of("clone").contains(&leaver));
+    world.run(10 * SECOND);
+    world.hosts[B].is_cut_off = true;
+    world.admin(drain(leaver)).unwrap();
+    world.run_until(|world| world.server_views()[leaver].groups == 0);
+    world.run_until(|world| world.status().moves.is_empty());
+    let refusal = world.admin(remove(leaver, false)).err();
+    assert_eq!(refusal, Some(stonework_control::RefusalKind::OldRecords));
+
+    world.hosts[B].is_cut_off = false;
+    world.run_until(|world| world.admin(remove(leaver, false)).is_ok());
+}

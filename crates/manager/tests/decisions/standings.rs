@@ -114,7 +114,7 @@ fn a_restored_manager_does_not_make_a_new_disk_speak_for_an_older_log() {
 }
 
 #[test]
-fn a_close_beside_an_emptied_member_waits_for_a_dead_one_until_that_is_back_or_given_up() {
+fn a_close_beside_an_emptied_member_waits_for_a_dead_one_until_that_is_back_or_both_are_given_up() {
     for is_given_up in [false, true] {
         let mut world = with_unclosed_log(6);
         world.kill(5);
@@ -125,6 +125,8 @@ fn a_close_beside_an_emptied_member_waits_for_a_dead_one_until_that_is_back_or_g
             world.add_server("rack-5");
             let (name, force) = ("s5".into(), true);
             (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+            assert_the_close_waits(&mut world);
+            salvage(&mut world, true).unwrap();
         } else {
             world.start(5);
         }
@@ -346,6 +348,76 @@ fn a_salvage_without_two_members_leaves_a_segment_out_only_if_a_third_has_missed
         let is_told = notes.iter().any(|it| it.contains("v HAS LOST"));
         assert_eq!(is_told, has_missed_it);
     }
+}
+
+#[test]
+fn a_salvage_decides_again_when_servers_return_before_its_commit() {
+    for restarts in [false, true] {
+        let mut world = World::with_volume(6);
+        world.commit(A, "v");
+        world.run(2 * SECOND);
+        let copies = copy_disks(&world, 4);
+        world.write(A, "v", 4096, 4096, 2).unwrap();
+        world.run(2 * SECOND);
+        world.kill_host(A);
+        let disks = swap_disks(&mut world, 0..4, copies);
+
+        // The closer makes do with the other two, but its commit needs these.
+        (0..4).for_each(|index| world.servers[index].is_deaf = true);
+        world.detach("v");
+        salvage(&mut world, true).unwrap();
+        if restarts {
+            world.restart_manager();
+        }
+        world.run(45 * SECOND);
+        (0..4).for_each(|index| world.servers[index].is_deaf = false);
+        swap_disks(&mut world, 0..4, disks);
+        assert_eq!(take_over_and_read(&mut world), [1, 2]);
+    }
+}
+
+#[test]
+fn a_salvage_waits_for_a_server_outside_the_log_that_may_have_a_segment() {
+    for (has_missed_it, returns) in [(true, true), (true, false), (false, true)] {
+        let mut world = World::with_volume(6);
+        world.commit(A, "v");
+        world.kill(5);
+        world.add_server("rack-5");
+        world.run_until(|world| world.log_of("v").contains(&6));
+        if !has_missed_it {
+            world.start(5);
+            world.run(2 * SECOND);
+        }
+        world.write(A, "v", 0, MIB, 2).unwrap();
+        world.kill_host(A);
+        world.restart(5);
+        swap_disks(&mut world, 0..2, Vec::new());
+        world.run(5 * SECOND);
+        world.kill(5);
+        assert!(world.group_of("v").contains(&5) && !world.log_of("v").contains(&5));
+
+        world.detach("v");
+        salvage(&mut world, true).unwrap();
+        world.run(GRACE / 2);
+        if returns {
+            world.start(5);
+        }
+        let expected = if has_missed_it { [1, 0] } else { [2, 2] };
+        assert_eq!(take_over_and_read(&mut world), expected);
+    }
+}
+
+#[test]
+fn blank_disks_are_kept_out_across_restarts_of_the_manager() {
+    let mut world = with_unclosed_log(6);
+    let disks = swap_disks(&mut world, 0..5, Vec::new());
+    for _ in 0..2 {
+        world.restart_manager();
+        world.run(HOLDER_GRACE);
+        assert_eq!(salvage(&mut world, true), Err(RefusalKind::InUse));
+    }
+    swap_disks(&mut world, 0..5, disks);
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
 }
 
 #[test]
