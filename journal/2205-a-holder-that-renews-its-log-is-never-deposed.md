@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the guards against faulty peers, by a model, on real processes.
 
-**How it shows.** A drain never ends, in groups that other tenants share, and a reader of the liar's volume is never served. That takes a lying holder that asks for a new log every second, and serves no demand.
+**How it showed.** A lying holder asked for a new log every second, and served no demand. A drain never ended, in groups that other tenants shared, and a reader of the liar's volume was never served.
 
-**Cause.** Each new log restarts the holder's grace, although what it owes, a new epoch or a shared log, is still unpaid.
+**Cause.** Each new log restarted the holder's grace, although what it owed, a new epoch or a shared log, was still unpaid.
 
-**Open.** An untried fix is to keep a clock for each debt, and clear it only when that debt is paid.
+**Fix.** Such a debt has a clock of its own, which stops only when the debt is paid or no close could succeed.
 
-**Test.** `a_drain_ends_beside_a_holder_that_only_renews_its_log` and `a_reader_is_let_in_beside_a_holder_that_only_renews_its_log`, expected to fail. Both pass if the same commits stay in one log.
+**Test.** `a_drain_ends_beside_a_holder_that_only_renews_its_log` and `a_reader_is_let_in_beside_a_holder_that_only_renews_its_log`.

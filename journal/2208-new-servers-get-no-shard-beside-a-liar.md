@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the guards against faulty peers, by a model, on real processes.
 
-**How it shows.** A full cluster stays full after empty servers are added. That takes one lying server that never says that it is whole, and claims a large disk.
+**How it showed.** A full cluster stayed full after empty servers were added. That took one lying server that never said that it was whole, and claimed a large disk.
 
-**Cause.** The planner evens out only groups whose members are all whole. A drain allows for f that are not.
+**Cause.** The planner evened out only groups whose members were all whole.
 
-**Open.** An untried fix is to use the drain's rule there too.
+**Fix.** A move off an overfull server allows for f members that are up and not whole, as a drain does. A move for balance alone still waits, since it could take the spare that a sick member needs.
 
-**Test.** `new_servers_get_shards_beside_a_member_that_is_never_whole`, expected to fail. It passes if the server says when it is whole.
+**Test.** `new_servers_get_shards_beside_a_member_that_is_never_whole`.

@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the guards against faulty peers, by a model, on real processes.
 
-**How it shows.** The first write to an empty cluster gets ENOSPC. That takes two lying servers of one rack that claim no slots, although no group has both.
+**How it showed.** The first write to an empty cluster got ENOSPC. That took two lying servers of one rack that claimed no slots, although no group had both.
 
-**Cause.** Groups write past at most f tiny servers, and those are counted as servers of the whole cluster, not as racks.
+**Cause.** Groups write past at most f tiny servers, and those were counted as servers of the whole cluster.
 
-**Open.** An untried fix is to count failure domains.
+**Fix.** They are counted by failure domain.
 
-**Test.** `two_servers_of_one_rack_that_claim_no_slots_stop_no_write`, expected to fail. It passes if only one of them lies.
+**Cost.** One rack whose disks are all less than half as large as any other no longer limits the cluster. Its groups write past it once it is full, and are degraded until their shards have moved.
+
+**Test.** `two_servers_of_one_rack_that_claim_no_slots_stop_no_write`.

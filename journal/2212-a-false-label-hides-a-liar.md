@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the guards against faulty peers, by a model, on real processes.
 
-**How it shows.** `status` never names a server that serves only false data, though reads stay right. That takes one lying server that also falsifies the label of its proofs.
+**How it showed.** `status` never named a server that served only false data, if it also falsified the label of its proofs. Reads stayed right.
 
-**Cause.** A false label counts as a rival piece, which a lying writer may have given to a correct server. So it is neither reported nor counted.
+**Cause.** A false label counted as a rival piece, which a lying writer may have given to a correct server. So it was neither reported nor counted.
 
-**Open.** An untried fix is to count it as a refusal, like a missing part.
+**Fix.** It counts as a refusal. The server is avoided, and is accused without certainty, as one that lacks the part is.
 
-**Test.** `a_member_that_serves_false_leaves_under_a_false_label_is_named`, expected to fail. It passes with a true label.
+**Test.** `a_member_that_serves_false_leaves_under_a_false_label_is_named`.

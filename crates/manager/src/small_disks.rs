@@ -12,7 +12,10 @@
 //! admin accepts their size. If more than f have shrunk, one of them is correct, and all are believed.
 //!
 //! The f are counted in the whole cluster, and not in each group. Otherwise groups with one small member
-//! would fill two of them, and stop the group that has both.
+//! would fill two of them, and stop the group that has both. Those of one failure domain count once, since no
+//! group has two of them.
+
+use std::collections::BTreeSet;
 
 use stonework_map::ServerId;
 
@@ -52,8 +55,9 @@ fn is_tiny(registry: &Registry, server: ServerId, size: fn(&ServerEntry) -> u64)
 fn are_few(registry: &Registry, server: ServerId, is_alike: impl Fn(&ServerEntry) -> bool) -> bool {
     let can_spare = |faults: usize| {
         let reported = (registry.servers.values()).filter(|entry| entry.address.is_some());
+        let mut domains = BTreeSet::new();
         reported
-            .filter(|entry| is_alike(entry))
+            .filter(|entry| is_alike(entry) && domains.insert(&entry.domain))
             .nth(faults)
             .is_none()
     };

@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use stonework_map::{Epoch, Generation, Mode, PinId, Volume, VolumeId};
+use stonework_map::{Epoch, Generation, GroupId, Mode, PinId, Volume, VolumeId};
 use stonework_mutant::mutant;
 
 use crate::liveness::Liveness;
@@ -65,6 +65,37 @@ const MAX_FLATTENINGS: usize = 4;
 /// A flattening that has come no further, for lack of room or of servers, is tried again after this long.
 const FLATTENING_PAUSE: Duration = Duration::from_secs(5);
 
+/// What a holder may still owe after it has got a new log.
+#[derive(Clone, Copy)]
+enum Debt {
+    Sharing,
+    /// A commit that names a later epoch of the group than this.
+    Epoch(GroupId, Epoch),
+}
+
+impl Debt {
+    fn first(registry: &Registry, volume: &Volume) -> Option<Self> {
+        let epochs = (volume.shares.iter()).map(|it| Self::Epoch(it.group, it.epoch));
+        let mut debts = [Self::Sharing].into_iter().chain(epochs);
+        debts.find(|it| it.is_owed(registry, volume))
+    }
+
+    fn is_owed(self, registry: &Registry, volume: &Volume) -> bool {
+        !self.is_paid_by(volume)
+            && match self {
+                Self::Sharing => registry.mode(volume.id) != Mode::Sole,
+                Self::Epoch(group, epoch) => epoch < registry.group(group).epoch,
+            }
+    }
+
+    fn is_paid_by(self, volume: &Volume) -> bool {
+        match self {
+            Self::Sharing => volume.log.sharing.is_some(),
+            Self::Epoch(group, epoch) => volume.share(group).is_none_or(|it| it.epoch > epoch),
+        }
+    }
+}
+
 /// What is remembered of a volume that is not idle, or has lately had a log retired.
 #[derive(Default)]
 struct Watch {
@@ -72,6 +103,8 @@ struct Watch {
     silent_since: Option<Instant>,
     /// Since when a commit has been due, and could have been made.
     owing_since: Option<Instant>,
+    /// One debt, and since when. A liar may renew its log in a loop, and never pay it.
+    debt: Option<(Debt, Instant)>,
     /// The oldest pin that is due, and since when. A liar may commit in a loop, and never name it.
     owed_pin: Option<(PinId, Instant)>,
     /// Its closer needs more room than any but the steward gets.
@@ -181,6 +214,7 @@ impl Upkeep {
             && let Some(watch) = self.watches.get_mut(&new.id)
         {
             watch.owing_since = None;
+            watch.debt.take_if(|it| it.0.is_paid_by(new));
             watch.written_at = None;
             watch.needs_steward = false;
         }
@@ -471,6 +505,9 @@ impl Upkeep {
         let is_silent = !is_in_touch && !is_excused;
         watch.silent_since = is_silent.then(|| watch.silent_since.unwrap_or(now));
         watch.owing_since = (is_owing && !is_excused).then(|| watch.owing_since.unwrap_or(now));
+        let unpaid = watch.debt.filter(|it| it.0.is_owed(registry, volume));
+        let debt = unpaid.or_else(|| Some((Debt::first(registry, volume)?, now)));
+        watch.debt = debt.filter(|_| !is_excused);
 
         watch.littered_since = is_littered.then(|| watch.littered_since.unwrap_or(now));
         // The member may be the liar, so a holder is deposed on its word only once in a long while.
@@ -499,6 +536,7 @@ impl Upkeep {
             && (watch.needs_steward
                 || is_pin_overdue
                 || silence > grace
+                || watch.debt.is_some_and(|(_, since)| now - since > patience)
                 || watch
                     .owing_since
                     .is_some_and(|since| now - since > patience))

@@ -244,7 +244,8 @@ impl<'a> Gather<'a> {
             self.requests[served.request].source.server,
         );
         match why {
-            Unusable::Rival => {}
+            // That proves no lie, but the member lacks the part as much as one that says so.
+            Unusable::Rival => self.refused.push((served.request, false)),
             Unusable::Substitute => self.substitutes |= 1 << served.column,
             Unusable::False(Inconsistent::Malformed) => {
                 peers.note_lie(server, Misbehaviour::Malformed)

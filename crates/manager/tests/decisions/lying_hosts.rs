@@ -1,4 +1,4 @@
-//! Open bugs: what a lying host, or a stranger, can still do to other tenants and to the admin.
+//! What a lying host, or a stranger, can do to other tenants and to the admin.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{HeartbeatReport, Invitation, Purpose, Role, SignedRecord, TokenSecret};
@@ -139,7 +139,6 @@ fn keep_renewing_the_log(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "the drain has not ended")]
 fn a_drain_ends_beside_a_holder_that_only_renews_its_log() {
     let mut world = world_with_a_lying_holder();
     let (name, drain) = (format!("s{}", world.group_of("v")[0]), true);
@@ -152,7 +151,6 @@ fn a_drain_ends_beside_a_holder_that_only_renews_its_log() {
 }
 
 #[test]
-#[should_panic(expected = "the reader is still shut out")]
 fn a_reader_is_let_in_beside_a_holder_that_only_renews_its_log() {
     let mut world = world_with_a_lying_holder();
     attach_as(&mut world, "b", Access::ReadOnly);

@@ -1,4 +1,4 @@
-//! Open bugs: what a server can still do to the cluster's room by what it reports.
+//! What a server can do to the cluster's room by what it reports.
 
 use stonework_volume::Error;
 
@@ -12,7 +12,6 @@ fn claim(world: &mut World, index: usize, slots: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the new servers have no shard")]
 fn new_servers_get_shards_beside_a_member_that_is_never_whole() {
     let mut world = small_world();
     world.servers[5].whole_at_most = 0;
@@ -28,7 +27,6 @@ fn new_servers_get_shards_beside_a_member_that_is_never_whole() {
 }
 
 #[test]
-#[should_panic(expected = "an empty cluster is full")]
 fn two_servers_of_one_rack_that_claim_no_slots_stop_no_write() {
     let mut world = small_world();
     world.add_server("rack-0");
@@ -42,7 +40,6 @@ fn two_servers_of_one_rack_that_claim_no_slots_stop_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "the liar has got shards back")]
 fn a_server_that_has_lost_shards_by_claiming_less_gets_none_back_within_the_hour() {
     let mut world = World::with_disks(8, 8000, 8 * MIB);
     world.create_on(A, "v", 64 * MIB);

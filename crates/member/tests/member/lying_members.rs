@@ -30,7 +30,6 @@ fn holder_of_first_block(line: Line) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the liar is not named")]
 fn a_member_that_serves_false_leaves_under_a_false_label_is_named() {
     let mut rig = Rig::new();
     let segment = rig.store(1, 1, &ALL);
