@@ -20,6 +20,17 @@ pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     File::open(directory_of(path))?.sync_all()
 }
 
+/// Makes a directory durably, with those of its ancestors that are missing. Returns all that it has made.
+pub fn create_directory(path: &Path) -> io::Result<Vec<&Path>> {
+    let is_missing = |ancestor: &&Path| !ancestor.exists() && !ancestor.as_os_str().is_empty();
+    let missing = Vec::from_iter(path.ancestors().take_while(is_missing));
+    fs::create_dir_all(path)?;
+    for made in &missing {
+        File::open(made.join(".."))?.sync_all()?;
+    }
+    Ok(missing)
+}
+
 /// Renames a file durably, within its directory.
 pub fn rename_file(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;

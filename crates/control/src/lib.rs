@@ -39,7 +39,7 @@ pub use capability::Capability;
 pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};
 pub use enrolment::Enrolment;
-pub use file::{create_file, rename_file, replace_file};
+pub use file::{create_directory, create_file, rename_file, replace_file};
 pub use heartbeat::{
     Abridger, HeartbeatReport, ManagerCommands, ScrubProgress, SignedRecord, Usage,
 };

@@ -42,6 +42,7 @@ pub(crate) fn open_own_store(config: &Config, key: &NodeKey) -> Result<Store, Er
         });
     }
 
+    stonework_control::create_directory(path).map_err(failed)?;
     let store = Store::open(path, &config.store.options())?;
     let server = owner(path).map_err(failed)?;
     let cluster = marked_key(path, CLUSTER_PREFIX).map_err(failed)?;

@@ -4,19 +4,23 @@
 //! commit slots, and a disk that loses power in the middle of that sector can leave noise there.
 //!
 //! **Rule.** Each new header is first made durable in a file of its own. If the database does not
-//! begin as one must, it gets that copy. It is then as if the last write had reached the disk.
+//! begin as one must, or redb finds it corrupt, it gets that copy. It is then as if the last write had
+//! reached the disk.
 //!
 //! **Invariant.** At most one of the two has a write that is not yet synced.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Read};
+use std::io;
 use std::ops::Bound;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
+
+use super::reserve::Reserve;
 
 /// Every header begins with this.
 const MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
@@ -25,6 +29,7 @@ const MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
 #[derive(Debug)]
 pub(super) struct WithHeaderCopy {
     database: FileBackend,
+    reserve: Mutex<Reserve>,
     /// A hash, a length and the header.
     copy: File,
     has_unsynced_header: AtomicBool,
@@ -42,16 +47,20 @@ impl WithHeaderCopy {
 
         let mut start = [0; MAGIC.len()];
         let is_garbled = database.read_exact_at(&mut start, 0).is_ok() && start != MAGIC;
-        if is_garbled && let Some(header) = read_copy(&copy) {
-            tracing::warn!("restoring the header of {} from its copy", path.display());
-            database.write_all_at(&header, 0)?;
+        if is_garbled {
+            restore_header(path)?;
         }
         Ok(Self {
+            reserve: Reserve::new(database.try_clone()?)?.into(),
             database: FileBackend::new(database),
             copy,
             // A process that was killed may have left one.
             has_unsynced_header: AtomicBool::new(true),
         })
+    }
+
+    fn reserve(&self) -> MutexGuard<'_, Reserve> {
+        self.reserve.lock().expect("no commit has panicked")
     }
 
     fn save_copy(&self, header: &[u8]) -> io::Result<()> {
@@ -61,9 +70,20 @@ impl WithHeaderCopy {
     }
 }
 
-fn read_copy(mut copy: &File) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
-    copy.read_to_end(&mut bytes).ok()?;
+/// Gives the database the copy of its header, if there is a sound one.
+pub(super) fn restore_header(path: &Path) -> io::Result<()> {
+    let Some(header) = read_copy(path) else {
+        return Ok(());
+    };
+    tracing::warn!("restoring the header of {} from its copy", path.display());
+    File::options()
+        .write(true)
+        .open(path)?
+        .write_all_at(&header, 0)
+}
+
+fn read_copy(path: &Path) -> Option<Vec<u8>> {
+    let bytes = std::fs::read(path.with_added_extension("header")).ok()?;
     let (hash, header): ([u8; 32], Vec<u8>) =
         borsh::BorshDeserialize::deserialize(&mut &bytes[..]).ok()?;
     (blake3::hash(&header) == hash).then_some(header)
@@ -81,13 +101,14 @@ impl StorageBackend for WithHeaderCopy {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        self.reserve().top_up();
         self.database.sync_data()?;
         self.has_unsynced_header.store(false, Ordering::SeqCst);
         Ok(())
     }
 
     fn len(&self) -> Result<u64, BackendError> {
-        self.database.len()
+        Ok(self.reserve().length())
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
@@ -95,7 +116,7 @@ impl StorageBackend for WithHeaderCopy {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.database.set_len(len)
+        Ok(self.reserve().set_length(len)?)
     }
 
     fn close(&self) -> Result<(), BackendError> {

@@ -10,6 +10,7 @@ mod etcd_client;
 mod gauge;
 mod header_copy;
 mod interface;
+mod reserve;
 #[cfg(all(test, feature = "system-tests"))]
 mod tests;
 

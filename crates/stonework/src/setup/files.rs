@@ -241,16 +241,9 @@ pub fn hand_over_restored(data_dir: &Path, key_file: &Path) -> Result<()> {
 /// Creates a directory that all users may enter, whatever the umask, because each node's account
 /// must be able to reach its own files.
 fn make_directory(path: &Path) -> Result<()> {
-    let missing: Vec<_> = path
-        .ancestors()
-        .take_while(|ancestor| !ancestor.exists() && !ancestor.as_os_str().is_empty())
-        .collect();
     let make = || {
-        fs::create_dir_all(path)?;
-        missing.iter().try_for_each(|made| {
-            fs::set_permissions(made, fs::Permissions::from_mode(0o755))?;
-            File::open(made.join(".."))?.sync_all()
-        })
+        let made = stonework_control::create_directory(path)?;
+        (made.iter()).try_for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(0o755)))
     };
     make().with_context(|| {
         format!(
