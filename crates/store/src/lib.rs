@@ -23,6 +23,7 @@ mod io;
 mod journal;
 mod options;
 mod parts;
+mod removals;
 mod rows;
 mod scrub;
 mod slots;

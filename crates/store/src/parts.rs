@@ -432,6 +432,23 @@ impl PartStore {
         .boxed_local()
     }
 
+    /// Ends once a free slot has been written and synced, or if there is no space to try.
+    pub async fn until_writable(&self) {
+        while let Some(slots) = self.space.take(1).await {
+            let (file, offset) = self.files.place_of(slots[0]);
+            let write = move || {
+                file.write(&Buffer::zeroed(SLOT_BYTES as usize), offset)?;
+                file.sync()
+            };
+            let written = self.disk.run(write).await;
+            self.space.release(slots.into_iter());
+            match written {
+                Err(error) if !is_out_of_space(&error) => self.space.pause().await,
+                _ => return,
+            }
+        }
+    }
+
     /// Whether any of a few used slots can be read.
     pub async fn probe(&self) -> bool {
         let slots = self.space.sample(PROBES);

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use stonework_storage::{Change, Damage, Key, MAX_ROW_BYTES, Pending, Unreadable}
 use crate::contents::{Contents, Row};
 use crate::io::{Disk, Lane, PAGE_BYTES};
 use crate::journal::{Journal, Parsed, Parser, Position, Record, page_of};
+use crate::removals::Removals;
 use crate::scrub::Findings;
 
 /// How many other pages are tried before a disk is taken to fail all its reads.
@@ -37,6 +38,7 @@ pub(crate) struct Rows {
     /// The end of each batch that is not yet durable.
     batch_ends: RefCell<VecDeque<Position>>,
     durable_batches: Cell<u64>,
+    removals: RefCell<Removals>,
 }
 
 impl Rows {
@@ -63,10 +65,16 @@ impl Rows {
             unsynced: RefCell::default(),
             batch_ends: RefCell::default(),
             durable_batches: batches.into(),
+            removals: RefCell::default(),
         }
     }
 
     pub fn apply(&self, batch: Vec<Change>) {
+        let mut removals = self.removals.borrow_mut();
+        let is_durable = |end| self.journal.is_durable(end);
+        let repeats = removals.take_repeats(is_durable, self.contents.borrow().rows());
+        repeats.into_iter().for_each(|range| self.remove(range));
+
         for change in batch {
             match change {
                 Change::Put(key, head, tail) => {
@@ -76,10 +84,15 @@ impl Rows {
                 }
                 Change::Remove(range) if range.is_empty() => {}
                 Change::Remove(range) => {
-                    _ = self.record(
-                        Record::Remove((*range.start()).into(), (*range.end()).into()),
-                        &[],
+                    let keys = Vec::from_iter(
+                        self.contents
+                            .borrow()
+                            .rows()
+                            .range(range.clone())
+                            .map(|(&key, _)| key),
                     );
+                    self.remove(range);
+                    removals.push(self.journal.end(), keys);
                 }
             }
         }
@@ -109,6 +122,11 @@ impl Rows {
         if !row.is_damaged {
             self.findings.report(Damage::Row(key));
         }
+    }
+
+    fn remove(&self, range: RangeInclusive<Key>) {
+        let (first, last) = range.into_inner();
+        self.record(Record::Remove(first.into(), last.into()), &[]);
     }
 
     fn put(&self, record: Record, head: Vec<u8>, tail: Bytes) {

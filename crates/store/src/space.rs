@@ -82,7 +82,7 @@ impl Measurement {
         Ok(Self {
             journal_bytes: journal.occupied_bytes()?,
             slots_bytes: slots.occupied_bytes()?,
-            available_bytes: files.available_bytes(),
+            available_bytes: files.available_bytes()?,
         })
     }
 }
@@ -107,6 +107,10 @@ pub(crate) struct Space {
     demand: Cell<u64>,
     /// The chunks at the start of the journal's file that have been allocated.
     reserved_chunks: Cell<u64>,
+    /// The chunks that the journal may take.
+    journal_chunks: Cell<u64>,
+    /// What the slots' files take beyond the used and the ready slots, as far as a search has not found it.
+    unexplained_slots: Cell<u64>,
     now: Cell<Duration>,
     is_wanted: Cell<bool>,
     wanted: Signal,
@@ -140,6 +144,8 @@ impl Space {
             promised: Cell::default(),
             demand: Cell::default(),
             reserved_chunks: Cell::default(),
+            journal_chunks: Cell::default(),
+            unexplained_slots: Cell::default(),
             now: Cell::default(),
             is_wanted: true.into(),
             wanted: Signal::default(),
@@ -227,6 +233,12 @@ impl Space {
         }
     }
 
+    /// Ends after about a second of ticks.
+    pub async fn pause(&self) {
+        let begun = self.now.get();
+        self.changed.until(|| self.now.get() > begun).await;
+    }
+
     fn want_round(&self) {
         self.is_wanted.set(true);
         self.wanted.notify();
@@ -259,19 +271,30 @@ impl Space {
         self.target_slots().saturating_sub(self.owned_slots())
     }
 
-    fn target_chunks(&self) -> u64 {
-        let promised = with_garbage(self.promised.get().1) / self.journal.chunk_bytes();
-        (promised + RESERVE_CHUNKS + END_CHUNKS)
-            .clamp(MIN_JOURNAL_CHUNKS, self.layout().journal_chunks)
+    fn promised_chunks(&self) -> u64 {
+        with_garbage(self.promised.get().1) / self.journal.chunk_bytes()
+            + RESERVE_CHUNKS
+            + END_CHUNKS
     }
 
+    fn target_chunks(&self) -> u64 {
+        (self.promised_chunks()).clamp(MIN_JOURNAL_CHUNKS, self.journal_chunks.get())
+    }
+
+    /// The capacity falls when another program fills the file system. The journal then keeps what it has of
+    /// the promised space, without which it could not even record the end of a log.
     fn set_layout(&self, measurement: Measurement) {
         let reachable =
             measurement.journal_bytes + measurement.slots_bytes + measurement.available_bytes;
-        let mut layout = Layout::new(reachable.min(self.limit_bytes), self.journal.chunk_bytes());
-        layout.slots = layout.slots.min(self.slot_files.max_slots());
+        let chunk_bytes = self.journal.chunk_bytes();
+        let mut layout = Layout::new(reachable.min(self.limit_bytes), chunk_bytes);
+        let kept_chunks = (self.promised_chunks()).min(measurement.journal_bytes / chunk_bytes);
+        let chunks = layout.journal_chunks.max(kept_chunks);
+        let beside_journal = reachable.saturating_sub(chunks * chunk_bytes) / SLOT_BYTES;
+        layout.slots = (layout.slots.min(beside_journal)).min(self.slot_files.max_slots());
         self.layout.set(layout);
-        self.journal.set_limit(layout.journal_chunks);
+        self.journal_chunks.set(chunks);
+        self.journal.set_limit(chunks);
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -292,7 +315,10 @@ impl Space {
                     self.shrink_slots().await;
                     spare_since = None;
                 }
-                self.shrink_journal().await;
+                // A store that has just started has yet to be told what is promised.
+                if now >= SPARE_FOR {
+                    self.shrink_journal().await;
+                }
             }
             self.grow_journal().await;
             self.grow_slots().await;
@@ -359,11 +385,14 @@ impl Space {
 
     async fn grow_slots(&self) {
         let mut count = self.shortfall().min(MAX_STEP_SLOTS);
+        if count == 0 {
+            return;
+        }
         while count > 0 {
             let runs = self
                 .allocator
                 .borrow_mut()
-                .bare_runs(count, self.slot_files.max_slots());
+                .bare_runs(count, 0..self.slot_files.max_slots());
             let (files, asked) = (self.slot_files.clone(), runs.clone());
             let allocate =
                 move || files.for_runs(&asked, |file, offset, bytes| file.allocate(offset, bytes));
@@ -376,6 +405,31 @@ impl Space {
             }
             count /= 2;
         }
+        self.find_slots_with_space().await;
+    }
+
+    /// Bare slots may have space from before the start, or from an allocation that failed halfway. Asking
+    /// for the lowest does not find those, and a full XFS refuses even a range that the file has.
+    async fn find_slots_with_space(&self) {
+        let occupied = self.measure().await.slots_bytes / SLOT_BYTES;
+        let unexplained = || occupied.saturating_sub(self.owned_slots());
+        if unexplained() > self.unexplained_slots.get() {
+            let extent = self.file_extent().await;
+            for start in (0..extent).step_by(MAX_STEP_SLOTS as usize) {
+                let within = start..extent.min(start + MAX_STEP_SLOTS);
+                let runs = self.allocator.borrow_mut().bare_runs(u64::MAX, within);
+                let files = self.slot_files.clone();
+                let found = self.disk.run(move || Ok(files.with_space(&runs))).await;
+                let runs = found.into_iter().flatten().map(|slot| slot..slot + 1);
+                (self.allocator.borrow_mut()).make_ready(&Vec::from_iter(runs));
+            }
+        }
+        self.unexplained_slots.set(unexplained());
+    }
+
+    async fn file_extent(&self) -> u64 {
+        let files = self.slot_files.clone();
+        self.disk.run(move || files.extent()).await.unwrap_or(0)
     }
 
     /// The slots that take space and need not, if they are worth giving back.
@@ -391,8 +445,7 @@ impl Space {
 
     /// After a start nobody knows which free slots have space, so this goes by measurements.
     async fn shrink_slots(&self) {
-        let files = self.slot_files.clone();
-        let extent = self.disk.run(move || files.extent()).await.unwrap_or(0);
+        let extent = self.file_extent().await;
         let mut end = extent.max(self.allocator.borrow().extent());
         while self.demand.get() == 0 {
             let count = self

@@ -22,16 +22,20 @@ impl Files for Roomy {
         self.0.open(name, durability)
     }
 
+    fn exists(&self, name: &str) -> io::Result<bool> {
+        self.0.exists(name)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.0.sync()
     }
 
-    fn total_bytes(&self) -> u64 {
-        CAPACITY_BYTES
+    fn total_bytes(&self) -> io::Result<u64> {
+        Ok(CAPACITY_BYTES)
     }
 
-    fn available_bytes(&self) -> u64 {
-        CAPACITY_BYTES
+    fn available_bytes(&self) -> io::Result<u64> {
+        Ok(CAPACITY_BYTES)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod disk;
+mod extents;
 mod files;
 mod queue;
 mod ring;

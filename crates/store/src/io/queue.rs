@@ -95,7 +95,9 @@ impl Queue for SystemQueue {
         while let Some((transfer, moved)) = self.ring().and_then(Ring::pop) {
             let result = match moved {
                 Ok(bytes) if bytes == transfer.buffer.len() => Ok(()),
-                Err(error) if transfer.direction == Direction::Write => Err(error),
+                Err(error) if transfer.direction == Direction::Write && !asks_for_retry(&error) => {
+                    Err(error)
+                }
                 // A short write does not say why, and a failed read does not say which pages. A
                 // thread finds out.
                 _ => {
@@ -129,6 +131,14 @@ impl AsRawFd for SystemQueue {
     fn as_raw_fd(&self) -> RawFd {
         self.waker.as_raw_fd()
     }
+}
+
+/// Some drivers end a transfer so when they are busy, and a blocking call then waits instead.
+fn asks_for_retry(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted
+    )
 }
 
 fn wake(waker: &OwnedFd) {

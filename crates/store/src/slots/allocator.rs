@@ -85,11 +85,13 @@ impl Allocator {
         });
     }
 
-    /// The lowest bare slots, up to `count` of them and below `limit`, in runs.
-    pub fn bare_runs(&mut self, mut count: u64, limit: u64) -> Vec<Range<Slot>> {
+    /// The lowest bare slots in the regions that this range touches, up to `count` of them, in runs.
+    pub fn bare_runs(&mut self, mut count: u64, within: Range<u64>) -> Vec<Range<Slot>> {
         let mut found = Vec::new();
-        let mut index = self.first_bare;
-        while count > 0 && u64::from(index * REGION_SLOTS) < limit {
+        let mut index = self
+            .first_bare
+            .max((within.start / u64::from(REGION_SLOTS)) as u32);
+        while count > 0 && u64::from(index * REGION_SLOTS) < within.end {
             let region = *self.region(index);
             for run in runs(!(region.used | region.ready)) {
                 let length = count.min(run.len() as u64) as u32;
@@ -97,10 +99,10 @@ impl Allocator {
                 found.extend((length > 0).then_some(start..start + length));
                 count -= u64::from(length);
             }
-            index += 1;
-            if found.is_empty() {
-                self.first_bare = index;
+            if found.is_empty() && index == self.first_bare {
+                self.first_bare += 1;
             }
+            index += 1;
         }
         found
     }

@@ -28,12 +28,17 @@ pub(crate) struct SlotFiles {
 }
 
 impl SlotFiles {
-    /// Opens enough files for so many slots.
+    /// Opens enough files for so many slots, and any further ones from a time when the file system was larger.
     pub fn open(files: &dyn Files, slots: u64, file_slots: u32) -> io::Result<Self> {
-        let count = slots
-            .div_ceil(file_slots.into())
-            .clamp(1, (Slot::MAX / file_slots).into());
-        let open = |index| files.open(&format!("{FILE_PREFIX}{index}"), Durability::OnSync);
+        let (name, most) = (
+            |index| format!("{FILE_PREFIX}{index}"),
+            u64::from(Slot::MAX / file_slots),
+        );
+        let mut count = slots.div_ceil(file_slots.into()).clamp(1, most);
+        while count < most && files.exists(&name(count))? {
+            count += 1;
+        }
+        let open = |index| files.open(&name(index), Durability::OnSync);
         Ok(Self {
             files: (0..count).map(open).collect::<io::Result<_>>()?,
             file_slots,
@@ -76,6 +81,25 @@ impl SlotFiles {
             }
         }
         Ok(extent)
+    }
+
+    /// Those slots of these runs, which are in order and each within one file, that have space.
+    pub fn with_space(&self, runs: &[Range<Slot>]) -> Vec<Slot> {
+        let mut found = Vec::new();
+        for runs in runs.chunk_by(|a, b| a.start / self.file_slots == b.start / self.file_slots) {
+            let (file, start) = self.place_of(runs[0].start);
+            let (_, last) = self.place_of(runs[runs.len() - 1].end - 1);
+            let allocated = file.allocated(start..last + SLOT_BYTES);
+            found.extend(runs.iter().cloned().flatten().filter(|&slot| {
+                let (_, offset) = self.place_of(slot);
+                let Some(ranges) = &allocated else {
+                    return file.allocate(offset, SLOT_BYTES).is_ok();
+                };
+                let index = ranges.partition_point(|range| range.end < offset + SLOT_BYTES);
+                ranges.get(index).is_some_and(|range| range.start <= offset)
+            }));
+        }
+        found
     }
 
     /// Calls `act` with the file, the offset and the length of these runs, which are in order and

@@ -60,3 +60,21 @@ fn unreadable_slots_are_an_outage_that_loses_nothing_and_that_no_scrub_passes_ov
     assert!(rig.outage().is_none() && !rig.scrub_progress().running);
     assert_eq!((rig.damage().len(), rig.check_parts()), (1, 15));
 }
+
+#[test]
+fn a_store_that_has_failed_has_an_outage_until_it_can_write_a_slot() {
+    let rig = Rig::new();
+    rig.write(1, 4).unwrap();
+    rig.disk.state().fails_writes_of_slots = true;
+    let rig = rig.crash(false);
+    rig.put_on_probation();
+    assert!(rig.outage().is_some());
+    rig.pass(30);
+    assert!(rig.outage().is_some());
+    assert_eq!(rig.check_parts(), 4);
+
+    rig.disk.state().fails_writes_of_slots = false;
+    rig.pass(2);
+    assert_eq!((rig.outage(), rig.check_parts()), (None, 4));
+    assert_eq!(rig.usage().used_slots, 4);
+}

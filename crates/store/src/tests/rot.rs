@@ -338,3 +338,23 @@ fn a_start_finds_that_the_file_of_slots_is_gone() {
     rig.write(1, 3).unwrap();
     assert_eq!(rig.restart().check_parts(), 3);
 }
+
+#[test]
+fn rot_in_the_record_of_a_removal_loses_no_row() {
+    let rig = rig_with_rows();
+    rig.commit(vec![
+        put(5, noise(105, 100)),
+        Change::Remove(key(3)..=key(9)),
+    ]);
+    let removal = page_with(&rig.disk, JOURNAL, &noise(105, 100));
+    rig.apply(vec![Change::Remove(key(12)..=key(16))]);
+    rig.commit(vec![put(6, noise(106, 1000)), put(14, noise(114, 1000))]);
+    rig.commit(vec![put(20, noise(20, 1000))]);
+    let rows = rig.rows();
+    assert_eq!((rows.len(), &rows[&14]), (11, &Ok(noise(114, 1000))));
+    rig.close().unwrap();
+    flip(&rig.disk, JOURNAL, removal);
+
+    let rig = rig.crash(true);
+    assert!(!rig.has_lost_rows() && rig.rows() == rows);
+}
