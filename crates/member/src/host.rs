@@ -60,6 +60,7 @@ impl Host {
             key: Arc::new(key),
             records: Records::new(context, &storage),
             standing: Standing::new(context, &storage),
+            damaged: DamagedParts::new(&storage),
             storage,
             grants: Grants::default(),
             clock_offset: Cell::default(),
@@ -69,7 +70,6 @@ impl Host {
             prompt_pace: Pace::new(context, BRISK_STEP),
             start_pace: Pace::new(context, BRISK_STEP),
             idle_pace: Pace::new(context, IDLE_STEP),
-            damaged: DamagedParts::default(),
             rebuilds: Semaphore::new(MAX_REBUILDS),
             throttle: Throttle::new(context),
         }

@@ -73,6 +73,9 @@ impl Reconciler {
         catalogs: &Rc<Catalogs>,
         voter: &Rc<Voter>,
     ) -> Self {
+        for segment in place.host.damaged.load(place.volume, place.group) {
+            pieces.mark_unreconciled(segment);
+        }
         Self {
             place: place.clone(),
             pieces: pieces.clone(),

@@ -10,6 +10,10 @@ use stonework_storage::{Change, Key, Storage, Unreadable};
 /// The volume of the rows that belong to the server as a whole.
 pub const SERVER: VolumeId = VolumeId(0);
 
+/// The table of the [damaged parts](crate::damaged). Its rows are only keys, and only hints, so a start's
+/// survey and the mending of rows pass over them.
+pub const DAMAGED_PARTS: u8 = 128;
+
 /// The kinds of row. The numbers are on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {

@@ -178,6 +178,27 @@ fn a_full_members_repair_does_not_wait_for_the_segments_that_it_has_no_room_for(
 }
 
 #[test]
+fn a_full_member_gets_back_a_rotten_part_though_it_restarts_first() {
+    let mut rig = Rig::new();
+    let segment = rig.store(1, 3, &ALL);
+    rig.commit(2, &[&segment], &[]);
+    (1..6).for_each(|peer| rig.servers[peer].is_cut_off = true);
+    for part in [0, 2] {
+        rig.servers[0].disk.rot(segment.id(), part);
+        rig.settle();
+    }
+    assert_eq!(rig.held(0, &segment), [1]);
+
+    let disk = rig.servers[0].disk.after_crash(0);
+    disk.set_overflowing(true);
+    rig.restart_on(0, disk);
+    (1..6).for_each(|peer| rig.servers[peer].is_cut_off = false);
+    rig.run_for(A_WHILE);
+    assert_eq!(rig.held(0, &segment), [0, 1, 2]);
+    assert_eq!(rig.rows(0, 128), [], "the damage is still noted");
+}
+
+#[test]
 fn a_segment_that_is_lost_does_not_stop_the_rest() {
     let mut rig = Rig::new();
     let segments: Vec<_> = (1..=12).map(|number| rig.store(number, 1, &ALL)).collect();
