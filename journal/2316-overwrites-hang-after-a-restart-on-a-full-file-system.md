@@ -2,16 +2,15 @@
 
 **Found by** an independent test of the disks, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A deleted volume had left a hole in `slots-0`. Another program filled the file systems of two servers, which were then restarted in turn. A write in promised space got no answer (P75, P35, P30).
 
-`overwrites_hang_after_a_restart_on_a_full_file_system.py` (needs root)
+**Cause.** After a start every free slot counts as having no space. The store asked the file system only for the lowest ones, which were the hole, and so never used those above it that had space.
 
-- **Kind:** hang.
-- **Promises:** P75, P35, P30.
-- **Trigger:** an ordinary fault. A volume was once deleted, so `slots-0` has a hole in the middle. Another program fills the file systems of two servers, which they survive. Then they are restarted in turn with `can-stop`.
-- **Seen:** a write gets neither an answer nor ENOSPC. s0 uses 71 of the 100 MiB that it owns, `server list` shows 30 MiB free, and all groups are `ok`.
-- **Cause:** after a start every free slot is *bare*. `crates/store/src/space.rs:357-376` asks the file system only for the *lowest* bare slots (`Allocator::bare_runs`), which are the hole. That fails, so the free slots above the hole, which do have space, are never used. They are not given back either, since they are within the promise (`surplus_slots`, line 379).
-- **Shown:** 3 of 3 on tmpfs, and 1 of 1 on ext4. Control: 0 of 3.
-- **Fix:** at a start, find out which free slots have space (FIEMAP), or go on to higher runs after a refusal.
+**Fix.** When the file system refuses even one slot, and the files take more than the known slots explain, the store searches its free slots for those that have space. It asks FIEMAP. On tmpfs, which lacks
+that, it allocates each slot by itself. The search also finds what ext4 keeps of an allocation that failed halfway.
 
-**Test.** `lab/reproducers/finds/disks/overwrites_hang_after_a_restart_on_a_full_file_system.py`, which is expected to fail.
+The other option was FIEMAP at every start. That slows each start for a rare case, and does not work on tmpfs.
+
+**Tests.** `promised_slots_above_a_hole_are_used_after_a_start_on_a_full_file_system`, and `lab/reproducers/finds/disks/overwrites_hang_after_a_restart_on_a_full_file_system.py`.
+
+**Cost.** The first write that finds the file system full waits for the search.

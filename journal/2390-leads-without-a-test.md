@@ -6,7 +6,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 |---|---|
 | The repeats of API requests other than an attach are answered by name. | 2135 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
-| Rot in a journal's record of a removal still costs the server its logs. | 2002 |
 | A copy that QEMU regroups after a lost connection with `werror=stop` is not guarded, nor perhaps one that LUKS or qcow2 cuts anew. | 2120 |
 | `volume create` and the library do not wait for the servers, so a restore can lose a volume that was never written. | 2066 |
 | A restore drops the groups that a growth had yet to add. | |

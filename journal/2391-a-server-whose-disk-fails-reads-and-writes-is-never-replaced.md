@@ -2,12 +2,14 @@
 
 **Found by** an independent test of the fixes of moves, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** Every read and write of a server's slots got EIO. It was still a member after 750 s, with a grace of 600 s, and had come up 30 times (P26).
 
-`a_server_whose_disk_fails_reads_and_writes_is_never_replaced.py`, 150 s. P26; STORE: it "counts as down, and is replaced after its grace".
-Each failed write makes the server start afresh, at most 30 s later. Each new run reports before it has probed its slots, so the grace begins again (11 times in 140 s). Journal 2065 names this trap, but avoids it only for reads.
-With the default grace of 600 s it was still a member after 750 s, and had come up 30 times.
-The first report races the next failure, and nearly always wins on a device whose reads take 20 ms. The script's grace of 100 s would need three lost races in a row to hide the bug.
-Proposal: after a store's fault, report only once a slot has been written and read.
+**Cause.** Each failed write makes the server open its store afresh. The new run reported before it had touched a slot, so the grace began again.
 
-**Test.** `lab/reproducers/finds/moves/a_server_whose_disk_fails_reads_and_writes_is_never_replaced.py`, which is expected to fail.
+**Fix.** A store that is opened after a fault is on probation: it has an outage until it has written its journal, and written and synced a free slot. It tries once a second. The server sends no heartbeat meanwhile.
+
+The other option was not to serve at all until then. But a disk that fails only writes still has parts that a rebuild may need.
+
+**Tests.** `a_store_that_has_failed_has_an_outage_until_it_can_write_a_slot`, and `lab/reproducers/finds/moves/a_server_whose_disk_fails_reads_and_writes_is_never_replaced.py`.
+
+**Cost.** One write and one sync after each fault.

@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the fixes of moves, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** A full server lost parts to rot, and was restarted before their repair. It spent the freed slots on parts that it had never had. A volume that could be read without two servers then hung (P25).
 
-`a_full_server_that_restarts_never_gets_back_what_rot_destroyed.py`, 90 s. P25.
-It spends the freed slots on parts that it never had, so a volume that read without two servers now hangs. Journal 2063 admits this under "Cost", but it is in no list of bugs.
-Cause: `DamagedParts` is only in memory. The script showed it 4 times of 4.
+**Cause.** The list of damaged parts, for which entry 2063 keeps the slots, was only in memory.
 
-**Test.** `lab/reproducers/finds/moves/a_full_server_that_restarts_never_gets_back_what_rot_destroyed.py`, which is expected to fail.
+**Fix.** Each segment with damaged parts has a row, until they are rebuilt or dead. The key says everything, so a start reads no value.
+
+**Tests.** `a_full_member_gets_back_a_rotten_part_though_it_restarts_first`, and `lab/reproducers/finds/moves/a_full_server_that_restarts_never_gets_back_what_rot_destroyed.py`.
+
+**Cost.** A row for each damaged segment, in a new table. The format stays `parts-2`, since release 0.2.0 passes over the rows of tables that it does not know.

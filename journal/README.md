@@ -279,3 +279,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2461](2461-a-salvage-presumed-a-segment.md) | A salvage presumed that a server which was down had every segment |
 | [2462](2462-one-removal-was-consent-for-others.md) | The removal of one server counted as consent for others |
 | [2463](2463-a-removal-ignored-the-host-of-a-clone.md) | A server was removed before a clone's host had heard |
+| [2480](2480-rot-in-a-removal-cost-a-server-its-logs.md) | Rot in the record of a removal cost a server its logs |
+| [2481](2481-what-the-store-assumed-of-linux-and-redb.md) | What the store and the manager wrongly assumed of Linux and redb |

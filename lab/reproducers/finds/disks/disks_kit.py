@@ -93,21 +93,25 @@ class MountedCluster(Cluster):
         self.kind, self.size, self.mounted, self.mounts = kind, size, mounted, []
         super().__init__(**options)
 
+    def mount(self, suffix):
+        """A directory on a new file system."""
+        point, image = f"{self.d}/mount{suffix}", f"{self.d}/image{suffix}"
+        os.mkdir(point)
+        if self.kind == "tmpfs":
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={self.size}", "none", point], check=True)
+        else:
+            with open(image, "w") as file:
+                file.truncate(self.size)
+            options = ["-b", "4096", "-m", "0", "-N", "20000", "-J", "size=16"] * (self.kind == "ext4")
+            subprocess.run([f"mkfs.{self.kind}", "-q", *options, image], check=True)
+            subprocess.run(["mount", "-o", "loop", image, point], check=True)
+        self.mounts.append(point)
+        os.mkdir(f"{point}/data")
+        return f"{point}/data"
+
     def _add_server(self, index, capacity):
         if index in self.mounted:
-            point, image = f"{self.d}/mount{index}", f"{self.d}/image{index}"
-            os.mkdir(point)
-            if self.kind == "tmpfs":
-                subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={self.size}", "none", point], check=True)
-            else:
-                with open(image, "w") as file:
-                    file.truncate(self.size)
-                options = ["-b", "4096", "-m", "0", "-N", "20000", "-J", "size=16"] * (self.kind == "ext4")
-                subprocess.run([f"mkfs.{self.kind}", "-q", *options, image], check=True)
-                subprocess.run(["mount", "-o", "loop", image, point], check=True)
-            self.mounts.append(point)
-            os.mkdir(f"{point}/data")
-            os.symlink(f"{point}/data", f"{self.d}/disk{index}")
+            os.symlink(self.mount(index), f"{self.d}/disk{index}")
         super()._add_server(index, capacity)
 
     def __exit__(self, *_):
