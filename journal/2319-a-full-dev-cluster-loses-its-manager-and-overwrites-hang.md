@@ -2,15 +2,20 @@
 
 **Found by** an independent test of the upgrade and the operator's tools, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A dev cluster was filled until ENOSPC, and another program saved 1 MiB on that file system. The manager exited, so overwrites hung and the volume could not be deleted (P35, P75, P114).
 
-`a_full_dev_cluster_loses_its_manager_and_overwrites_hang.py`
+**Cause.** The servers counted every free byte as theirs. redb needs new space for a commit, and had none set aside.
 
-- **Kind:** crash and hang: P35, P75, P114. **Trigger:** plain use. Fill `vol0` until ENOSPC, and let any other program save 1 MiB on that file system.
-  The manager exits with ENOSPC, so the volume cannot be deleted either. In the two runs that tried it, `dev up` then failed too.
-- **Cause:** `crates/store/src/space.rs:266` counts every available byte as the store's. The eight servers leave 0.2 to 0.5 MiB of 900, where release 0.1 leaves 183 MiB. The manager's database has no space set aside.
-  The defaults of `init` and `join` also put a manager and a server on one file system.
-- **Seen:** 4 of 6. Control (no other program): 0 of 3. With only seconds of overwriting it showed in 2 of 7.
-- **Fix:** leave a margin where no `capacity_bytes` is set, and let the manager allocate its database ahead.
+**Fix.**
+- The database's file has space for twice its length and 8 MiB more, and never gives any back.
+- A manager that cannot make a new `origin-` file keeps its old one. Our first fix missed that a full XFS refuses even an empty file.
+- Stores that lie side by side leave 8 MiB free, for the other nodes' small files.
 
-**Test.** `lab/reproducers/finds/upgrade/a_full_dev_cluster_loses_its_manager_and_overwrites_hang.py`, which is expected to fail.
+The other option was a file of ballast to delete on ENOSPC. A program that takes whatever becomes free would get that space first.
+
+A database that outgrows its reserve while the file system stays full still ends the manager.
+
+**Tests.** `commits_take_no_space_that_the_file_does_not_have`, `lab/reproducers/finds/upgrade/a_full_dev_cluster_loses_its_manager_and_overwrites_hang.py`, and
+`lab/reproducers/finds/disks/the_manager_outlives_a_full_file_system.py` on ext4, XFS and tmpfs.
+
+**Cost.** `manager.redb` takes that much space, and no longer shrinks. Its format is the same.

@@ -232,7 +232,9 @@ impl SharedLog {
         while acknowledgements.len() < needed {
             let answer = round.next().await;
             match answer.result {
-                Ok(Reply::Tags(tags)) => acknowledgements.push((answer.index as Position, tags)),
+                Ok(Reply::Tags(tags)) if tags.len() <= code.width() => {
+                    acknowledgements.push((answer.index as Position, tags))
+                }
                 Err(Refusal::OverQuota) => {
                     full |= 1 << answer.index;
                     if full.count_ones() as usize > code.faults()
@@ -263,7 +265,9 @@ impl SharedLog {
             let the_rest = async {
                 while acknowledgements.len() < self.code().width() {
                     let answer = round.next().await;
-                    if let Ok(Reply::Tags(tags)) = answer.result {
+                    if let Ok(Reply::Tags(tags)) = answer.result
+                        && tags.len() <= self.code().width()
+                    {
                         acknowledgements.push((answer.index as Position, tags));
                     }
                 }

@@ -143,7 +143,11 @@ impl Member {
         let shares = self.0.shares.borrow();
         let parts = shares.values().filter_map(|share| {
             let seated = share.place.seated()?;
-            Some(seated.volume.share(share.place.group)?.quota_parts)
+            match seated.present_position() {
+                Some(_) => Some(seated.volume.share(share.place.group)?.quota_parts),
+                // The quota rises with the room of the present members, which get all new segments.
+                None => Some(share.place.stored_parts()),
+            }
         });
 
         let logs = host.records.volumes().into_iter().filter(|record| {

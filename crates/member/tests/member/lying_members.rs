@@ -55,7 +55,6 @@ fn a_member_that_serves_false_leaves_under_a_false_label_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "each waiting write keeps the liar's tags")]
 fn a_member_that_pads_its_tags_takes_little_of_a_sharers_memory() {
     const WRITES: u64 = 8;
     let mut rig = Rig::new();

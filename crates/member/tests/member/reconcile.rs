@@ -241,6 +241,17 @@ fn a_joiner_becomes_whole_and_the_former_member_serves_until_it_is_dismissed() {
 }
 
 #[test]
+fn a_former_member_is_promised_no_more_than_it_stores() {
+    let mut rig = Rig::new();
+    let segment = rig.store(1, 3, &ALL);
+    rig.commit(2, &[&segment], &[]);
+    rig.replace(5);
+    rig.publish(|volume| volume.shares[0].quota_parts = 1000);
+    let promised = [5, SPARE].map(|server| rig.servers[server].member.promised().0);
+    assert_eq!(promised, [3, 1000]);
+}
+
+#[test]
 fn a_deleted_volume_leaves_only_its_record() {
     let mut rig = Rig::new();
     let [committed, loose] = [1, 3].map(|number| rig.store(number, 1, &ALL));

@@ -28,6 +28,7 @@ def play():
             if index == 10:
                 c.kill("manager")
                 c.start("manager")
+                c.wait(lambda: c.p["manager"].poll() is not None or c.log("manager").count("a server is up") >= 12)
             for name in "abcde":
                 c.sh("volume", "create", f"{name}{index}", "--size", "1M", check=False)
                 if c.p["manager"].poll() is not None:
