@@ -9,7 +9,13 @@ With `control` there is no other program.
 import os
 import sys
 
-from disks_kit import IS_CONTROL, MountedCluster, enter_mount_namespace, fill_file_system, main
+from disks_kit import (
+    IS_CONTROL,
+    MountedCluster,
+    enter_mount_namespace,
+    fill_file_system,
+    main,
+)
 from rig import M, Nbd
 
 
