@@ -12,6 +12,7 @@ Journal 1800 took two bugs off the list, and its checks were weaker than those t
 | A proxy negotiates by itself, or pauses between a blind client's negotiation and its write. | Open. The gateway sees what any new client sends. |
 
 Each open case has its strict assertion as an expected failure, and is in BUGS.md. The old assertion of progress could not fail, since the IDE disk of a stopped guest is not busy. It now asks QEMU whether the write has succeeded.
+An independent attempt to cure them is in [journal 2441](2441-an-attempt-to-refute-no-cure.md).
 
 ## Temporary snapshots
 

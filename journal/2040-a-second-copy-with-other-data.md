@@ -32,7 +32,10 @@ A sharer's direct connection makes two more system calls in each turn that has a
 **The judges.** The lab's loads send no write again, and no gateway can tell their new write from a changed copy. So the judges cannot excuse only real copies. They apply the documented rule:
 one error for each lost connection and place, among that connection's last 256 writes. `sharer_writes_anew.py` has the strict form, with three expected failures.
 
-**Still open.** With `behind_proxy = false`, a changed copy passes if the client's host has acknowledged the first reply, and the client gives up without reading it while its connection still seems open.
-That is an overwrite in all that the gateway sees. The expected failure is `sharer_repeats_a_write.py open changed`. A changed third copy also passes if a QEMU with `werror=stop` is saved and restored, as any does after a migration.
+**A second fix.** With `behind_proxy = false`, a changed copy still passed if the client's host had acknowledged the first reply, and the client gave up without reading it. So an acknowledgment no longer counts.
+For a TCP client on the gateway's own host, the kernel's `sock_diag` shows what it has read. Any other may lack its replies, like one behind a proxy.
+The cost is that a remote sharer with several connections, against the advice, gets one EIO where it overwrites another connection's last writes. A local one makes four more system calls for each look, which was not timed.
 
-**Tests:** `a_second_copy_is_refused_whatever_its_data_and_its_retry_is_made`, `session_tests/sharers.rs`, and `sharer_repeats_a_write.py closed changed` and `merged changed`.
+**Still open.** A changed third copy passes if a QEMU with `werror=stop` is saved and restored, as any does after a migration ([journal 2441](2441-an-attempt-to-refute-no-cure.md)).
+
+**Tests:** `a_second_copy_is_refused_whatever_its_data_and_its_retry_is_made`, `session_tests/sharers.rs`, and `sharer_repeats_a_write.py closed changed`, `open changed` and `merged changed`.

@@ -7,6 +7,9 @@
 **Fix.** Unread requests are dropped only if the client takes nothing more either. A write may start if its client has sent `NBD_CMD_DISC` and is seen to listen.
 A first attempt counted such a client as present for all purposes. Its write could then have waited for room and landed on a successor's, which an existing test caught.
 
-**Still open.** A write beside a newer connection is dropped if `NBD_CMD_DISC` lies beyond what the session has room to read. Until then, the client looks like one that has given up. The expected failure is `half_closed.py beside many`.
+If `NBD_CMD_DISC` lay beyond what the session had room to read, the client still looked like one that has given up. So a session that is held up when the sending side closes now walks the headers of its unread input, without taking it.
+To compare only the last 28 bytes would have let a guest's data pose as the command.
 
-**Tests:** `session_tests/endings.rs`, and `half_closed.py beside`.
+**Still open** with TLS, where only what has been decrypted can be searched. That is known by reading.
+
+**Tests:** `session_tests/endings.rs`, and `half_closed.py beside`, also with `many`.

@@ -8,6 +8,6 @@
 
 **Still open** over TCP and after a crash, and since [2040](2040-a-second-copy-with-other-data.md) for any data. It ends when the guest reads the place, retries with no flush between, or first makes 1,024 other writes.
 A QEMU with `werror=stop` that is continued again and again sends the same requests. Any bound on the renewals would let one of its copies undo another sharer's write, so there is none.
-To answer a copy by the fate of the first would lose a new write in silence ([1641](1641-three-repeated-writes.md)).
+To answer a copy by the fate of the first would lose a new write in silence ([1641](1641-three-repeated-writes.md)). See also [journal 2441](2441-an-attempt-to-refute-no-cure.md).
 
 **Tests:** `a_sharers_write_fails_for_good_after_a_clean_restart.py`, and the expected failure `sharer_writes_anew.py restart tcp flushed`.

@@ -2,15 +2,14 @@
 
 **Found by** an independent test of the clients, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** Nine guests each had 15 writes of 1 MiB waiting. The tenth sent one, and its next read hung for as long as that write did (P19, P35, P90).
 
-- **Kind:** hang. **Promises:** P19, P90; with `full`, P35.
-- **Script:** `a_read_hangs_behind_one_stalled_write_on_a_busy_host.py`, also with `full`.
-- **Trigger:** ordinary faults, default memory, only QEMUs. Nine guests have 15 writes of 1 MiB waiting. The tenth sends one write of 1 MiB and a read of 4 KiB. The read hangs for as long as the write does, while a second connection reads at once.
-  This is not the older bug that takes 1,024 writes on one connection. GUESTS.md says that other requests overtake waiting writes up to 64 MiB.
-- **Cause:** the neighbours' writes use up the shared budget of 124 MiB, and 1 MiB plus its overhead does not fit the reserve (`crates/gateway/src/budget.rs:25`, `185-193`). So the write is served in parts, and its connection reads
-  no other request until the last part has ended (`crates/gateway/src/session.rs:360`, `419`; `crates/nbd/src/transmission.rs:75`).
-- **Shown:** 3 of 3, and 2 of 2 with `full`. **Control** (idle neighbours; the read ends at once): 0 of 3, and 0 of 2.
-- **Fix:** a stalled volume should not keep more than an even share of the budget, and a write that must wait could have its payload set aside so that the connection reads on. A zeroing in parts has no payload, and need never hold up its connection.
+**Cause.** The nine had used up the shared budget. So the write was served in parts, and its connection read nothing more until the last part had ended.
 
-**Test.** `lab/reproducers/finds/clients/a_read_hangs_behind_one_stalled_write_on_a_busy_host.py`, which is expected to fail.
+**Fix.** A volume's share is at most twice what is left free. Volumes whose writes pile up together therefore leave room for one that holds little.
+
+**Cost.** On such a host, each of those volumes has its own requests held up a little sooner.
+
+**Still open.** Enough stalled volumes, or a few with requests of 32 MiB, use up any budget. The read then lies behind the write's data in the stream, and only a spool on disk could take that data.
+
+**Tests.** `lab/reproducers/finds/clients/a_read_hangs_behind_one_stalled_write_on_a_busy_host.py`, and the expected failure `a_read_overtakes_a_stalled_write_in_parts`.

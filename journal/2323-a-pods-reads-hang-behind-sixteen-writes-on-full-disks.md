@@ -2,9 +2,12 @@
 
 **Found by** an independent test of the API and the CSI driver, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** With default settings and one buffered `dd` on full disks, a pod's read took 40 s (P35).
 
-`a_pods_reads_hang_behind_sixteen_writes_on_full_disks.py`. P35; GUESTS "Other requests overtake the waiting ones". KUBERNETES does name the limit of 16.
-With default settings and one buffered `dd`, a read took 40 s. **Cause.** Writes that wait for room hold all of the bridge's threads. **Fix.** Keep some for reads.
+**Cause.** Writes that waited for room held all 16 of the bridge's threads, and FUSE sent no more than 16 requests.
 
-**Test.** `lab/reproducers/finds/api/a_pods_reads_hang_behind_sixteen_writes_on_full_disks.py`, which is expected to fail.
+**Fix.** Four more threads are kept for reads, and FUSE sends as many requests as a loop device has. Once 16 changes have stalled for half a second, each further one gets a thread of its own, so overwrites and trims pass too.
+
+**Cost.** A bridge has up to 20 connections where it had 16, and up to 128 during a stall. So many waiting writes fill the loop device's queue, and still hold up reads.
+
+**Test.** `lab/reproducers/finds/api/a_pods_reads_hang_behind_sixteen_writes_on_full_disks.py`.

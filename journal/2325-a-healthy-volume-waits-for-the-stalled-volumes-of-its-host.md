@@ -2,14 +2,13 @@
 
 **Found by** an independent test of the clients, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** 200 volumes had lost four of their six servers, and their gateway restarted. A healthy volume's first read took over 60 s (P7, P90).
 
-- **Kind:** hang. **Promises:** P7, P90.
-- **Script:** `a_healthy_volume_waits_for_the_stalled_volumes_of_its_host.py`.
-- **Trigger:** ordinary faults. 200 volumes have lost four of their six servers, and the gateway restarts. A healthy volume's first read takes over 60 s at 512 MiB, and 31 to 33 s with default memory.
-- **Cause:** all petitions of a gateway go through one queue with 32 threads, or 8 below 1 GiB (`crates/client/src/uplink.rs:15-18`, `crates/client/src/network.rs:507`). The manager holds each petition of a stalled volume
-  for 2 s (`crates/manager/src/manager.rs:577`), and it is then sent again. So each petition of a healthy volume waits for a whole round. Commits and takeovers use the same queue.
-- **Shown:** 3 of 3. **Control** (the stalled volumes are on another gateway; 0.1 s): 0 of 3.
-- **Fix:** give the repeats of petitions that have timed out a small pool of their own.
+**Cause.** A gateway has 8 to 32 threads for calls. The manager held each petition of a stalled volume for 2 s, and it was then sent again. So each petition of the healthy volume waited for a whole round.
 
-**Test.** `lab/reproducers/finds/clients/a_healthy_volume_waits_for_the_stalled_volumes_of_its_host.py`, which is expected to fail.
+**Fix.** The manager holds a petition for only 50 ms if most members of the volume's log are down, or if it lacks a quorum and its record has stalled.
+A separate pool for repeated petitions would have left the first round, of 50 s.
+
+**Cost.** Such a volume petitions about twice a second, where it did every 2.5 s.
+
+**Tests.** `the_petition_of_a_volume_without_servers_does_not_keep_its_host_waiting`, and `lab/reproducers/finds/clients/a_healthy_volume_waits_for_the_stalled_volumes_of_its_host.py`.

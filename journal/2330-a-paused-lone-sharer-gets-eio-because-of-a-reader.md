@@ -2,13 +2,13 @@
 
 **Found by** an independent test of shared mode, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A volume's only writer had `--mode shared`. Its gateway was paused, and a reader was attached. QEMU was hung up on, sent its write again, and got EIO (P22).
 
-- **Script:** `a_paused_lone_sharer_gets_eio_because_of_a_reader.py`
-- **Kind:** other promise. **Promises:** P22, and GUESTS: "A gateway that is only paused keeps its connections ... unless another writer has had the volume meanwhile".
-- **Trigger:** an ordinary fault. The only writer has `--mode shared`. Its gateway is paused for 15 s, and a reader is attached meanwhile. QEMU is hung up on, sends its write again, and gets EIO. No gateway crashes.
-- **Cause:** one sharer and a reader make `Mode::Shared` (`crates/manager/src/registry/attachments.rs:75-81`), so the steward's close clears `last_writer` (`crates/ledger/src/sharing.rs:90`), and the holder fails its writes (`crates/volume/src/petitioner.rs:145-147`).
-- **Shown:** 4 of 4. The control held 4 of 4.
-- **Fix:** clear `last_writer` only once a second writer is attached.
+**Cause.** One sharer and a reader made `Mode::Shared`, so the steward's close cleared `last_writer`, and the holder could not repeat its writes.
 
-**Test.** `lab/reproducers/finds/sharing/a_paused_lone_sharer_gets_eio_because_of_a_reader.py`, which is expected to fail.
+**Fix.** The mode is `Watched` while a sharer is the only writer and `last_writer` stands. A writer that is told `Shared` has any log closed that still names a last writer, before it writes there.
+So nobody else has written while the record names one. A fence by the manager at the attach would have had to outlast its restarts.
+
+**Cost.** One more close, when a second writer comes after a reader. The writers wait for it, and so for a manager. A gateway without this rule must not be that writer, which the new data protocol ensures.
+
+**Tests.** `a_lone_sharer_may_repeat_its_writes_beside_a_reader_but_not_after_a_second_writers`, and `lab/reproducers/finds/sharing/a_paused_lone_sharer_gets_eio_because_of_a_reader.py`.

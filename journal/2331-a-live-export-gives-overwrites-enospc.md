@@ -2,12 +2,13 @@
 
 **Found by** an independent test that checked recorded requests against every promise, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** An admin backed a running guest up on full disks, and its overwrites got ENOSPC (P35).
 
-- **Kind:** errors to a guest (QEMU stops it by default). New in this tree, where `--live` takes a snapshot. **Promises:** P35, and by reading P82; GUESTS ("the guest carries on").
-- **Trigger:** no fault. The disks are full, and the admin backs the volume up, as one would before moving it elsewhere. Nobody asks for a snapshot. Overwrites fail while the export outlasts `wait_for_room_seconds`. It showed first under mixed load.
-- **Cause:** the temporary pin makes every block count as a hole (`Reader::holes`, `crates/volume/src/reader.rs`), so `Space::judge` says `Full`.
-- **Script:** `a_live_export_gives_overwrites_enospc.py`; control: no export.
-- **Fix:** a temporary snapshot must yield: when its volume is refused room, delete it and fail the export. Or set the room aside first, and refuse the export without it.
+**Cause.** `--live` takes a temporary snapshot, so each overwrite needs new space.
 
-**Test.** `lab/reproducers/finds/history/a_live_export_gives_overwrites_enospc.py`, which is expected to fail.
+**Fix.** When the manager has no room at all for a volume's need, it deletes that volume's temporary snapshots. The export fails, and says why.
+To set the room aside first would have refused every export on full disks, even of a guest that writes nothing.
+
+**Cost.** On full disks, a guest that writes cannot be exported live. An admin who prefers to stall it takes a named snapshot.
+
+**Test.** `lab/reproducers/finds/history/a_live_export_gives_overwrites_enospc.py`. It demanded that the export succeed too, for which there is no room, and now demands the export's error.

@@ -10,4 +10,7 @@
 - **Script:** `a_trim_gets_enospc_after_snapshots_on_full_disks.py`; control: no snapshot.
 - **Fix:** a snapshot must replace the reserves that it freezes, or be refused. P118 and P151 promise snapshots on full disks, so they contradict P35, which is the frozen one.
 
+A trim between two snapshots frees nothing, and both versions of the index must be stored. On finite disks, therefore, either some snapshot or some trim must fail. To refuse the snapshot, the manager would need the
+holder's count of its reserves, and a rule for a snapshot that is already pending. That was not built.
+
 **Test.** `lab/reproducers/finds/history/a_trim_gets_enospc_after_snapshots_on_full_disks.py`, which is expected to fail.

@@ -275,6 +275,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2421](2421-no-segment-is-stored-under-a-grant-to-read.md) | No segment is stored under a grant to read |
 | [2422](2422-a-snapshot-obeys-a-revoked-admin.md) | A manager on a snapshot obeys a revoked admin |
 | [2440](2440-a-sharer-waits-for-room.md) | A sharer waits for room, and is not told ENOSPC |
+| [2441](2441-an-attempt-to-refute-no-cure.md) | An attempt to refute "no cure" |
 | [2460](2460-a-salvage-decides-again.md) | A salvage did not decide again when servers came back |
 | [2461](2461-a-salvage-presumed-a-segment.md) | A salvage presumed that a server which was down had every segment |
 | [2462](2462-one-removal-was-consent-for-others.md) | The removal of one server counted as consent for others |

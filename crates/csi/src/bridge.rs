@@ -4,10 +4,11 @@
 //! when its file is unmounted. It caches nothing, and a gateway acknowledges only what is durable.
 
 use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -21,11 +22,11 @@ use tonic::Status;
 
 use crate::ApiOptions;
 use crate::api::Api;
+use crate::changes::{InlineChanges, THREADS};
 use crate::link::{Address, Link, zeroing_requests};
 
-/// Each thread has one request in flight, on a connection of its own. A gateway never evicts an
-/// attachment's first 16 connections.
-const THREADS: usize = 16;
+/// How many requests the kernel has in flight, which is the depth of a loop device's queue.
+const MAX_REQUESTS: u16 = 128;
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
 /// A bridge prints one line: this, or why it cannot start.
@@ -110,22 +111,38 @@ fn mount(
     let mut config = Config::default();
     config.mount_options = vec![MountOption::FSName("stonework".into())];
     config.n_threads = Some(THREADS);
-    Ok(Session::new(Bridge(link), &file, &config)?)
+    let inline = InlineChanges::default();
+    Ok(Session::new(Bridge { link, inline }, &file, &config)?)
 }
 
 /// A file system whose root is its only file.
-struct Bridge(Arc<Link>);
+struct Bridge {
+    link: Arc<Link>,
+    inline: InlineChanges,
+}
+
+impl Bridge {
+    /// Makes a change on a thread of its own, or on this one if the system has none to spare.
+    fn set_aside<F: FnOnce(&Link) + Send + 'static>(&self, change: F) {
+        let (link, (sender, receiver)) = (self.link.clone(), mpsc::channel::<F>());
+        let _ = thread::Builder::new().spawn(move || receiver.recv().map(|change| change(&link)));
+        if let Err(mpsc::SendError(change)) = sender.send(change) {
+            change(&self.link);
+        }
+    }
+}
 
 impl Filesystem for Bridge {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Without this, the loop device would have only one request in flight.
         let _ = config.add_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        let _ = config.set_max_background(MAX_REQUESTS);
         let _ = config.set_max_write(MAX_WRITE_BYTES);
         Ok(())
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let size = self.0.size_bytes();
+        let size = self.link.size_bytes();
         let attributes = FileAttr {
             ino,
             size,
@@ -151,7 +168,7 @@ impl Filesystem for Bridge {
         let flags = FopenFlags::FOPEN_DIRECT_IO
             | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES
             | FopenFlags::FOPEN_NOFLUSH;
-        match self.0.learn_size() {
+        match self.link.learn_size() {
             Ok(()) => reply.opened(FileHandle(0), flags),
             Err(error) => reply.error(error.into()),
         }
@@ -169,14 +186,14 @@ impl Filesystem for Bridge {
         reply: ReplyData,
     ) {
         let length_bytes = self
-            .0
+            .link
             .size_bytes()
             .saturating_sub(offset)
             .min(length_bytes.into()) as u32;
         if length_bytes == 0 {
             return reply.data(&[]);
         }
-        match self.0.request(|it| it.read(offset, length_bytes)) {
+        match self.link.request(|it| it.read(offset, length_bytes)) {
             Ok(data) => reply.data(&data),
             Err(error) => reply.error(error.into()),
         }
@@ -194,9 +211,12 @@ impl Filesystem for Bridge {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        match self.0.request(|it| it.write(offset, data)) {
-            Ok(()) => reply.written(data.len() as u32),
-            Err(error) => reply.error(error.into()),
+        match self.inline.enter() {
+            Some(_permit) => write(&self.link, offset, data, reply),
+            None => {
+                let data = data.to_vec();
+                self.set_aside(move |link| write(link, offset, &data, reply));
+            }
         }
     }
 
@@ -221,11 +241,27 @@ impl Filesystem for Bridge {
         {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        let end = offset.saturating_add(length_bytes).min(self.0.size_bytes());
-        let zero = |(start, length)| self.0.request(|it| it.write_zeroes(start, length));
-        match zeroing_requests(offset..end).try_for_each(zero) {
-            Ok(()) => reply.ok(),
-            Err(error) => reply.error(error.into()),
+        let end = offset
+            .saturating_add(length_bytes)
+            .min(self.link.size_bytes());
+        match self.inline.enter() {
+            Some(_permit) => zero(&self.link, offset..end, reply),
+            None => self.set_aside(move |link| zero(link, offset..end, reply)),
         }
+    }
+}
+
+fn write(link: &Link, offset: u64, data: &[u8], reply: ReplyWrite) {
+    match link.request(|it| it.write(offset, data)) {
+        Ok(()) => reply.written(data.len() as u32),
+        Err(error) => reply.error(error.into()),
+    }
+}
+
+fn zero(link: &Link, bytes: Range<u64>, reply: ReplyEmpty) {
+    let send = |(start, length)| link.request(|it| it.write_zeroes(start, length));
+    match zeroing_requests(bytes).try_for_each(send) {
+        Ok(()) => reply.ok(),
+        Err(error) => reply.error(error.into()),
     }
 }

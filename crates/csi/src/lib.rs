@@ -12,6 +12,7 @@
 mod api;
 pub mod bridge;
 mod capability;
+mod changes;
 mod controller;
 mod device;
 mod file_system;

@@ -22,6 +22,7 @@ use tonic::{Code, Status};
 
 use crate::Result;
 use crate::api::Api;
+use crate::changes::THREADS;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -167,7 +168,10 @@ impl Link {
                     self.pause();
                 }
                 answer => {
-                    self.idle.lock().unwrap().push(connection);
+                    let mut idle = self.idle.lock().unwrap();
+                    if idle.len() < THREADS {
+                        idle.push(connection);
+                    }
                     return answer;
                 }
             }

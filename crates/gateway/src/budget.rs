@@ -24,6 +24,10 @@ use stonework_nbd::MAX_PAYLOAD_BYTES;
 
 const MAX_RESERVED_BYTES: u64 = 1 << 20;
 
+/// A volume's share is at most this many times what is left free. So volumes whose writes pile up leave
+/// room for one that holds little, whose write would otherwise go in parts and hold up its reads.
+const MAX_HELD_PER_FREE: u64 = 2;
+
 /// A share that holds the largest request, which may wait for room on full disks, and others beside it.
 const AMPLE_SHARE_BYTES: u64 = MAX_PAYLOAD_BYTES as u64 / 2 * 3;
 
@@ -224,8 +228,8 @@ impl Account {
         };
 
         let held_here = self.held_bytes.load(Ordering::Relaxed);
-        shared_bytes
-            .saturating_sub(total)
+        let free_bytes = shared_bytes.saturating_sub(total);
+        ((MAX_HELD_PER_FREE * free_bytes).saturating_sub(held_here) / (MAX_HELD_PER_FREE + 1))
             .min(self.budget.share_bytes().saturating_sub(held_here))
             .max(reserved_bytes.saturating_sub(held_here))
     }
@@ -250,15 +254,17 @@ mod tests {
     fn stalled_volumes_never_shut_out_another() {
         let budget = Budget::new(64 << 20, 32 << 20);
         let accounts: Vec<_> = (0..5).map(|_| Account::new(budget.clone())).collect();
-        for stalled in &accounts[..4] {
-            assert_eq!(stalled.room_bytes(), 16 << 20);
+        let last_share_bytes = (16 << 20) * 2 / 3;
+        let shares = [16 << 20, 16 << 20, 16 << 20, last_share_bytes];
+        for (stalled, share_bytes) in accounts.iter().zip(shares) {
+            assert_eq!(stalled.room_bytes(), share_bytes);
             stalled.adjust(0, 16 << 20);
             assert_eq!(stalled.room_bytes(), 0);
         }
         assert_eq!(accounts[4].room_bytes(), MAX_RESERVED_BYTES);
 
         accounts[0].adjust(16 << 20, 0);
-        assert_eq!(accounts[4].room_bytes(), 16 << 20);
+        assert_eq!(accounts[4].room_bytes(), last_share_bytes);
     }
 
     #[test]

@@ -68,7 +68,7 @@ impl Fingerprint {
 pub(crate) enum Receipt {
     /// The write's connection will soon tell.
     Awaited,
-    /// The reply has reached the client's host, which counts for as long as the connection lasts.
+    /// A TCP client has read the reply, or any client a refusal. That counts for as long as the connection lasts.
     Arrived,
     /// The client has read it, or has been refused a write to this place since. Only this is stored.
     Settled,

@@ -25,6 +25,7 @@ mod error;
 mod exports;
 mod ledger;
 mod listener;
+mod loopback;
 mod metrics;
 mod metrics_report;
 mod parts;

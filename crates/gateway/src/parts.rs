@@ -269,6 +269,21 @@ mod tests {
     }
 
     #[test]
+    fn a_disconnect_is_seen_behind_unread_payloads_and_not_within_them() {
+        let header = |command: u16, length| {
+            [REQUEST_MAGIC, command.into(), 0, 0, 0, 0, length]
+                .map(u32::to_be_bytes)
+                .concat()
+        };
+        let (write, disconnect) = (header(CMD_WRITE, 28), header(CMD_DISC, 0));
+        let (mut nbd, _) = begin(CMD_WRITE, 0, 28);
+        nbd.handle_input(&disconnect[..5]);
+        let rest = [&disconnect[5..], &write, &disconnect].concat();
+        assert!(!nbd.will_disconnect(&rest));
+        assert!(nbd.will_disconnect(&[rest, disconnect].concat()));
+    }
+
+    #[test]
     fn a_request_that_gets_no_more_room_is_charged_no_more_than_at_its_start() {
         let (mut nbd, mut parts) = begin(CMD_WRITE, 4095, 20_000);
         assert_eq!(next_part(&mut parts, &mut nbd), None);

@@ -12,8 +12,8 @@
 //! client may lack that reply, whatever its data, and so even if it is new. That settles the entry.
 //! The refused write gets one of its own, since the refusal may be lost too.
 //!
-//! The kernel tells more of a direct connection, and a write waits for that [`Receipt`]. A Unix socket
-//! shows that a reply has been read, and TCP that it has reached the client's host. Neither is proof,
+//! The kernel tells when a direct client on this host has read a reply, and a write waits for that
+//! [`Receipt`]. Any other client may lack a reply that its host has acknowledged. A receipt is no proof,
 //! and a new write may have settled an entry ahead of the second copy. So a write that also has an
 //! entry's data is always refused. But when the gateway hangs up in good order on a client that has
 //! read everything, it forgets that connection's entries.
@@ -34,7 +34,6 @@ use std::time::{Duration, Instant};
 
 use stonework_client::Request;
 
-use crate::disconnects::Path;
 use crate::ledger::{Fingerprint, Ledger, Receipt};
 use crate::socket::{Delivery, Socket};
 
@@ -99,7 +98,8 @@ impl Refusal {
 /// One connection's part in the rule. Its entries stay when it is dropped.
 pub(crate) struct ResendGuard {
     ledger: Ledger,
-    path: Path,
+    /// Whether the kernel shows what the client has read. A proxy reads replies for a client that has gone.
+    has_receipts: bool,
     may_outlive_host: bool,
     connection: u64,
     unanswered: VecDeque<UnconfirmedWrite>,
@@ -114,11 +114,11 @@ pub(crate) struct ResendGuard {
 }
 
 impl ResendGuard {
-    pub fn new(ledger: Ledger, path: Path, may_outlive_host: bool) -> Self {
+    pub fn new(ledger: Ledger, has_receipts: bool, may_outlive_host: bool) -> Self {
         let connection = ledger.lock().add_connection();
         Self {
             ledger,
-            path,
+            has_receipts,
             may_outlive_host,
             connection,
             unanswered: VecDeque::new(),
@@ -161,9 +161,9 @@ impl ResendGuard {
             }
         }
 
-        let receipt = match self.path {
-            Path::Direct => Receipt::Awaited,
-            Path::Proxied => Receipt::Missing,
+        let receipt = match self.has_receipts {
+            true => Receipt::Awaited,
+            false => Receipt::Missing,
         };
         let number = ledger.add(fingerprint, receipt, self.connection, equal)?;
         for &earlier in &missing {
@@ -282,7 +282,7 @@ impl ResendGuard {
         if !self.awaits_receipt() {
             return;
         }
-        let taken_bytes = socket.taken_bytes();
+        let taken_bytes = socket.read_bytes().unwrap_or(0);
         let is_taken = |it: &&UnconfirmedWrite| it.sent_bytes.is_some_and(|it| it <= taken_bytes);
         let mut last_taken = None;
         for write in self.untaken().take_while(is_taken) {
@@ -300,9 +300,8 @@ impl ResendGuard {
         }
     }
 
-    /// A proxy takes replies for a client that has gone, so its receipts are worth nothing.
     fn awaits_receipt(&self) -> bool {
-        self.path == Path::Direct && self.untaken().next().is_some()
+        self.has_receipts && self.untaken().next().is_some()
     }
 
     fn untaken(&self) -> impl Iterator<Item = &UnconfirmedWrite> {
@@ -321,7 +320,7 @@ impl ResendGuard {
     /// The gateway is about to hang up, with no request in hand.
     pub fn handle_close(&mut self, socket: &Socket) {
         self.note_receipts(socket);
-        let is_local = self.path == Path::Direct && !socket.is_remote();
+        let is_local = self.has_receipts && !socket.is_remote();
         if is_local && !self.awaits_receipt() && !socket.has_hung_up() {
             for write in std::mem::take(&mut self.answered) {
                 self.confirm(write);
@@ -389,7 +388,7 @@ mod tests {
     }
 
     fn connect(ledger: &Ledger) -> ResendGuard {
-        ResendGuard::new(ledger.clone(), Path::Proxied, true)
+        ResendGuard::new(ledger.clone(), false, true)
     }
 
     /// `data` is all that is written to these bytes, or its first part.
@@ -577,7 +576,7 @@ mod tests {
         for _ in 0..2 {
             let ledger = host.start_gateway(NEXT_BOOT);
             assert!(!write(&mut connect(&ledger), 1, 8));
-            let mut local = ResendGuard::new(ledger.clone(), Path::Direct, false);
+            let mut local = ResendGuard::new(ledger.clone(), true, false);
             assert!(write(&mut local, 1, 7));
             local.handle_disconnect();
             ledger.lock().close().unwrap();

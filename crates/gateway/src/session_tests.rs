@@ -370,6 +370,17 @@ fn a_write_for_which_there_is_no_room_is_taken_in_parts() {
 }
 
 #[test]
+#[should_panic(expected = "a read waits behind one stalled write")]
+fn a_read_overtakes_a_stalled_write_in_parts() {
+    let gateway = Gateway::new();
+    let mut guest = gateway.connect();
+    Account::new(gateway.budget.clone()).adjust(0, 48 << 20);
+    assert_eq!(guest.request(CMD_WRITE, 0, 8192, &[7; 8192]).len(), 1);
+    let read = guest.request(CMD_READ, 1 << 20, 512, &[]);
+    assert!(!read.is_empty(), "a read waits behind one stalled write");
+}
+
+#[test]
 fn a_write_is_unwanted_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends() {
     for says_goodbye in [false, true] {
         let gateway = Gateway::new();

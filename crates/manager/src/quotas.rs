@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_control::is_temporary_snapshot_name;
 use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, ServerId, Share, Volume, VolumeId};
 use stonework_mutant::mutant;
 use stonework_volume::{
@@ -188,6 +189,8 @@ pub(crate) struct Quotas {
     contested: BTreeSet<ServerId>,
     contest_at: Option<Instant>,
     is_spare_space_withheld: bool,
+    /// The volumes that have been refused all that they need since the last review.
+    refused: BTreeSet<VolumeId>,
 }
 
 /// What a quota is raised for.
@@ -206,6 +209,23 @@ fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
     };
     registry.servers[&server].intent != Intent::Abandon
         && !(is_undersized(registry, server) && may_overflow())
+}
+
+/// A snapshot makes overwrites need new space. Nobody has chosen that for one that a command has taken for
+/// itself, so the command fails rather than the guest.
+fn delete_temporary_snapshots(registry: &mut Registry, volume: VolumeId) {
+    let Some(entry) = registry.volumes.get(&volume).filter(|it| !it.is_deleted) else {
+        return;
+    };
+    let temporary = (entry.record.snapshots()).filter(|it| is_temporary_snapshot_name(&it.name));
+    for id in Vec::from_iter(temporary.filter_map(|it| registry.snapshot_named(volume, &it.name))) {
+        let snapshot = registry.subject_name(volume, Some(id));
+        tracing::warn!(
+            snapshot,
+            "deleting a temporary snapshot, since its volume has no room for writes"
+        );
+        registry.want_snapshot_deleted(volume, id);
+    }
 }
 
 /// The space is held by others, who are about to give it back.
@@ -283,6 +303,9 @@ impl Quotas {
             && may_wait
         {
             return Err(Reclaiming);
+        }
+        if !short.is_empty() && granted.shares == next.shares && may_wait && !next.log.is_fenced {
+            self.refused.insert(next.id);
         }
         self.needs
             .insert(next.id, needed_parts.min(quota_parts(&granted)));
@@ -515,6 +538,9 @@ impl Quotas {
             self.sweep(registry);
         }
         self.relieve_shrunken(registry);
+        for volume in std::mem::take(&mut self.refused) {
+            delete_temporary_snapshots(registry, volume);
+        }
         if *self.contest_at.get_or_insert(now + QUIET_TIME) <= now {
             self.contest_at = None;
             self.settle_contests(registry);

@@ -120,6 +120,11 @@ impl Input {
         self.filled
     }
 
+    /// The bytes held, and how many of those and of later ones are to be dropped.
+    pub fn unparsed(&self) -> (&[u8], u64) {
+        (&self.buffer[..self.filled], self.unwanted)
+    }
+
     /// The bytes held beyond the message that is being waited for.
     pub fn surplus(&self) -> usize {
         self.filled.saturating_sub(self.wanted)

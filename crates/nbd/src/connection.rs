@@ -156,6 +156,12 @@ impl Connection {
         Ok(None)
     }
 
+    /// Whether an [`Event::Disconnect`] is still to come, if these `later` bytes follow the input. A payload
+    /// that looks like one does not count.
+    pub fn will_disconnect(&self, later: &[u8]) -> bool {
+        matches!(&self.phase, Phase::Transmission(it) if !self.ended && it.will_disconnect(&self.input, later))
+    }
+
     /// The next `length` bytes of an [`Event::LongWrite`], if they have all arrived.
     pub fn take_payload(&mut self, length: usize) -> Option<Bytes> {
         match &mut self.phase {

@@ -157,6 +157,25 @@ impl Transmission {
         Ok(Step::Emit(Event::Request { ticket, command }))
     }
 
+    pub fn will_disconnect(&self, input: &Input, later: &[u8]) -> bool {
+        let (held, unwanted_bytes) = input.unparsed();
+        let mut rest = held.chain(later);
+        let mut payload_bytes =
+            unwanted_bytes as usize + self.untaken_bytes + self.arriving_bytes() as usize;
+        while rest.remaining() >= payload_bytes + REQUEST_BYTES {
+            let mut header = [0; REQUEST_BYTES];
+            rest.advance(payload_bytes);
+            rest.copy_to_slice(&mut header);
+            payload_bytes = match parse(&header).map(|it| (it.kind, it.length_bytes)) {
+                Ok((CMD_DISC, _)) => return true,
+                Ok((CMD_WRITE, length_bytes)) => length_bytes as usize,
+                Ok(_) => 0,
+                Err(_) => return false,
+            };
+        }
+        false
+    }
+
     pub fn take_payload(&mut self, length: usize, input: &mut Input) -> Option<Bytes> {
         let part = input.take(length.min(self.untaken_bytes))?;
         self.untaken_bytes -= part.len();

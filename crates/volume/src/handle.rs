@@ -107,7 +107,7 @@ impl Handle {
             if matches!(state.role.get(), Role::Writer | Role::Reader)
                 && let Way::Shared(log) = state.way().await
                 && state.role.get() == Role::Writer
-                && log.entry_sectors() == 0
+                && (log.entry_sectors() == 0 || state.is_for_one_writer(&log))
             {
                 state.sharer.retire(&log).await;
                 state.way().await;
@@ -276,6 +276,13 @@ impl State {
 
     fn wants_sole(&self) -> bool {
         self.role.get() == Role::Writer && self.session().credentials().demands.mode == Mode::Sole
+    }
+
+    /// Whether a second writer has come since the log began. It must be closed first, since its record still
+    /// lets a deposed holder repeat its writes.
+    fn is_for_one_writer(&self, log: &SharedLog) -> bool {
+        log.volume().last_writer != Incarnation(0)
+            && self.session().credentials().demands.mode == Mode::Shared
     }
 
     fn open_holder(&self) -> Option<Rc<Holder>> {
@@ -561,6 +568,10 @@ impl State {
                 Way::Shared(_) if start % SECTOR != 0 || end % SECTOR != 0 => {
                     let block_bytes = SECTOR as u32;
                     return Err(Error::PartialBlock { block_bytes });
+                }
+                Way::Shared(log) if self.is_for_one_writer(&log) => {
+                    left.push_front((start..end, data));
+                    self.sharer.retire(&log).await;
                 }
                 Way::Shared(log) => {
                     let sectors = start / SECTOR..end / SECTOR;

@@ -28,6 +28,7 @@ pub(crate) fn run(input: &[u8]) {
         ..Export::new(1 << 40)
     };
     for part in stream.chunks(1 + usize::from(*cut)) {
+        let will_disconnect = nbd.will_disconnect(part);
         nbd.handle_input(part);
         loop {
             match nbd.poll_event() {
@@ -48,6 +49,7 @@ pub(crate) fn run(input: &[u8]) {
             }
             nbd.write_to(&mut std::io::sink()).unwrap();
         }
+        assert!(!will_disconnect, "it has foreseen a disconnect in vain");
         assert!(
             nbd.wants_input(),
             "it has nothing to do, and takes no input"

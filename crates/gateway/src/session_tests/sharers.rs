@@ -157,3 +157,53 @@ fn a_sharers_write_is_unwanted_once_its_host_is_silent_though_nobody_waits() {
         unwanted[0].ticket.is_unwanted()
     });
 }
+
+#[test]
+fn a_changed_copy_is_refused_though_the_clients_host_has_acknowledged_the_first_reply() {
+    let gateway = gateway(Path::Direct);
+    let mut old = with_answered_write(gateway.connect_by_tcp(1 << 16));
+    // This request carries the acknowledgment, and another cookie.
+    let mut read = encode(CMD_READ, 4096, 512, &[]);
+    read[8] = 1;
+    old.send(&read);
+
+    let mut new = gateway.connect();
+    assert!(write_other_data(&mut new).is_empty(), "{TWICE}");
+    while old.skipped <= MAX_RECEIPT_DELAY {
+        old.skipped += Duration::from_millis(50);
+        old.turn();
+    }
+    assert!(new.turn().is_empty() && new.has_output(), "{TWICE}");
+}
+
+#[test]
+fn behind_a_proxy_a_sharer_outlasts_only_a_visitor_that_says_goodbye_in_time() {
+    type Visit = fn(&mut Guest);
+    let visits: [(Visit, bool); 4] = [
+        (|it| drop(it.request(CMD_DISC, 0, 0, &[])), true),
+        (close, false),
+        (|_| (), false),
+        (
+            |it| {
+                let write = it.write(4096);
+                it.finish(write, Ok(Reply::Done));
+                it.request(CMD_DISC, 0, 0, &[]);
+            },
+            false,
+        ),
+    ];
+    for (visit, may_write) in visits {
+        let gateway = gateway(Path::Proxied);
+        let (mut guest, mut visitor) = (gateway.connect(), gateway.connect());
+        assert!(guest.write(0).is_empty() && guest.session.is_connected());
+        visit(&mut visitor);
+        visitor.turn();
+
+        guest.skipped += Duration::from_secs(10);
+        let started = [(); 2].iter().flat_map(|()| guest.turn()).count();
+        assert_eq!(
+            (started, guest.session.is_connected()),
+            (may_write.into(), may_write)
+        );
+    }
+}

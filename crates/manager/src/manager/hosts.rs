@@ -11,9 +11,14 @@ use crate::audit::act_as;
 use crate::claims::{self};
 use crate::long_polls::Link;
 use crate::records::{Sender, Ticket};
+use crate::registry::log_members;
 use crate::requests::attachments;
 
 const MAX_WATCH_WAIT: Duration = Duration::from_secs(60);
+
+/// How long a petition is held whose record cannot be stored for now. Each takes one of its host's few
+/// threads for calls, for which the host's other volumes would wait.
+const STALLED_PETITION_WAIT: Duration = Duration::from_millis(50);
 
 impl Manager {
     pub(super) fn hold_for_record(
@@ -30,8 +35,24 @@ impl Manager {
             self.records.submit(volume, ticket);
             Held::Record(volume, awaited)
         };
-        self.polls
-            .hold(link, self.liveness.now() + PETITION_WAIT, held);
+        let wait = match held {
+            Held::Record(_, Awaited::Petition { .. }) if self.lacks_servers(volume) => {
+                STALLED_PETITION_WAIT
+            }
+            _ => PETITION_WAIT,
+        };
+        self.polls.hold(link, self.liveness.now() + wait, held);
+    }
+
+    /// Whether the volume's next record has to wait for members of its log that are down.
+    fn lacks_servers(&self, volume: VolumeId) -> bool {
+        let record = self.registry.volume(volume);
+        let up = log_members(record)
+            .filter(|&it| self.liveness.is_probably_up(it))
+            .count();
+        2 * up < record.log.members.len()
+            || up < record.code.log().quorum()
+                && self.records.has_stalled(volume, self.liveness.now())
     }
 
     pub(super) fn respond_after_record(

@@ -102,8 +102,11 @@ impl Registry {
     /// The shared mode that the volume's writers need, if it has any.
     fn writers_mode(&self, volume: VolumeId) -> Option<Mode> {
         let writer = self.volume_attachments.get(&volume)?.writers.first()?;
+        let has_written_alone =
+            self.count_writers(volume) == 1 && self.volume(volume).last_writer != Incarnation(0);
         Some(match self.attachments[writer].access {
             Access::Exclusive => Mode::Watched,
+            _ if has_written_alone => Mode::Watched,
             _ => Mode::Shared,
         })
     }

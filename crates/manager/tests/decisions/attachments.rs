@@ -1,10 +1,11 @@
 //! Who may write, and who closes the log of a writer that has lost that right.
 
-use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
-use stonework_control::{Health, RefusalKind};
+use stonework_control::message::{AdminRequest, NodeRequest, PETITION_WAIT, Reply, Request};
+use stonework_control::{Health, RefusalKind, Role};
 use stonework_map::{Access, Grants, Incarnation, Limits, Mode, Petition};
 use stonework_volume::{Error, Holder};
 
+use crate::pins_on_full_disks::request;
 use crate::world::*;
 
 #[test]
@@ -442,4 +443,49 @@ fn a_late_petition_to_share_costs_its_node_no_write_as_the_holder() {
     world.wait_for(write).unwrap();
     assert_eq!(world.read(A, "v", 0), Ok(1));
     assert_eq!(world.read(A, "v", 4096), Ok(2));
+}
+
+#[test]
+fn a_lone_sharer_may_repeat_its_writes_beside_a_reader_but_not_after_a_second_writers() {
+    let mut world = World::with_volume(6);
+    let last_writer_after_write = |world: &mut World, host| {
+        let write = world.request(host, "v", request(0..1, 2));
+        world.wait_for(write).unwrap();
+        world.record("v").last_writer
+    };
+    world.detach("v");
+    world.share(A, "v");
+    let alone = last_writer_after_write(&mut world, A);
+
+    let (name, key, role) = ("c".into(), key("c").public(), Role::Gateway);
+    world
+        .admin(AdminRequest::AddNode { name, key, role })
+        .unwrap();
+    let reader = AdminRequest::Attach {
+        volume: "v".into(),
+        node: "c".into(),
+        access: Access::ReadOnly,
+        force: false,
+    };
+    world.admin(reader).unwrap();
+    world.run_until(|world| world.record("v").is_shared());
+    assert_eq!(last_writer_after_write(&mut world, A), alone);
+
+    world.hosts[A].is_cut_off = true;
+    world.share(B, "v");
+    assert_eq!(last_writer_after_write(&mut world, B), Incarnation(0));
+}
+
+#[test]
+fn the_petition_of_a_volume_without_servers_does_not_keep_its_host_waiting() {
+    let mut world = World::with_volume(6);
+    let attachment = world.find(A, "v").unwrap().attachment;
+    let (incarnation, after) = (Incarnation(7), world.record("v").generation);
+    (0..4).for_each(|server| world.kill(server));
+    world.run(30 * PETITION_WAIT);
+
+    let asked_at = world.now;
+    let verdict = world.petition(A, &attachment, Petition::Open { incarnation, after });
+    assert_eq!(verdict.err(), Some(RefusalKind::Unavailable));
+    assert!(world.now - asked_at < PETITION_WAIT / 10);
 }

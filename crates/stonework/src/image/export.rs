@@ -64,9 +64,15 @@ impl Export {
         let copy = move |volume: &Volume, counters: &ProgressCounters| {
             copy(volume, view.size_bytes, sink, counters)
         };
-        let copied = monitor
-            .watch(volume, Some(view.size_bytes), copy)
-            .context("the export failed")?;
+        let copied = monitor.watch(volume, Some(view.size_bytes), copy).map_err(
+            |error| match error.downcast_ref() {
+                Some(stonework_client::Error::Fenced) if source != *name => anyhow::anyhow!(
+                    "the export's snapshot was deleted, as happens when the guest needs its space\n\
+                     hint: see `stonework status`, and make room if the disks are full"
+                ),
+                _ => error.context("the export failed"),
+            },
+        )?;
         partial_file
             .map_or(Ok(()), PartialFile::publish)
             .map(|()| copied)

@@ -127,7 +127,7 @@ pub async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Vec<(Rang
         change(blocks, place);
     }
     if !mutant!(partial_units) {
-        complete_units(committer, volume.unit_blocks(), &mut layer.extents).await;
+        complete_units(committer, volume, &mut layer.extents).await;
     }
 
     let stamp = |index: usize| Stamp {
@@ -141,16 +141,18 @@ pub async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Vec<(Rang
     )
 }
 
-/// Stores zeros in the holes of each changed unit that holds any data. A holder writes whole units, so
-/// its overwrite would otherwise need new blocks, which full disks refuse.
-async fn complete_units(committer: &Committer, unit_blocks: u64, changes: &mut Extents) {
+/// Completes each changed unit that holds any data, with zeros for its holes and copies of its pinned or
+/// inherited blocks. A holder writes whole units, so its overwrite would otherwise need new blocks, which
+/// full disks refuse.
+async fn complete_units(committer: &Committer, volume: &Volume, changes: &mut Extents) {
+    let unit_blocks = volume.unit_blocks();
     let cuts = changes
         .iter()
         .flat_map(|it| [it.blocks.start, it.blocks.end]);
     let cuts = cuts.filter(|block| !block.is_multiple_of(unit_blocks));
     let starts = BTreeSet::from_iter(cuts.map(|block| block - block % unit_blocks));
 
-    let holes_beside_data = async |start: u64| {
+    let complete = async |start: u64| {
         let (unit, mut found) = (start..start + unit_blocks, Extents::default());
         while found.blocks() < unit_blocks {
             found.extend(locate_committed(committer, start + found.blocks()..unit.end).await);
@@ -159,19 +161,28 @@ async fn complete_units(committer: &Committer, unit_blocks: u64, changes: &mut E
         let has_data = found
             .iter()
             .any(|it| !matches!(it.place, Place::Zeros | Place::Invalid));
-        Vec::from_iter(
-            found
-                .into_iter()
-                .filter(|it| has_data && it.place == Place::Zeros),
-        )
+        let mut added = Vec::new();
+        for extent in found.into_iter().filter(|_| has_data) {
+            let data = if extent.place == Place::Zeros {
+                zeros(extent.len() as usize * BLOCK_BYTES)
+            } else if extent.place.is_kept(volume)
+                && let Ok((items, _)) = load_committed(committer, extent.blocks.clone()).await
+            {
+                items.concat().into()
+            } else {
+                continue;
+            };
+            added.push(Extent {
+                number: 1,
+                place: Place::Memory(data),
+                blocks: extent.blocks,
+            });
+        }
+        added
     };
-    let lookups = stream::iter(starts).map(holes_beside_data);
-    for hole in lookups.buffered(READS_IN_FLIGHT).concat().await {
-        changes.insert(Extent {
-            number: 1,
-            place: Place::Memory(zeros(hole.len() as usize * BLOCK_BYTES)),
-            blocks: hole.blocks,
-        });
+    let lookups = stream::iter(starts).map(complete);
+    for extent in lookups.buffered(READS_IN_FLIGHT).concat().await {
+        changes.insert(extent);
     }
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """An admin backs a running guest up with `export --live` while the disks are full. Nobody has asked for a snapshot.
 
-The guest's overwrites must go on (P35). With `control` nothing is exported.
+The guest's overwrites must go on (P35). There is no room for both versions, so the export must fail and say why.
+With `control` nothing is exported.
 """
 
 import subprocess
@@ -15,12 +16,11 @@ def main() -> None:
         guest = Nbd(c.volume("v", "256M"))
         fill(guest)
         command = ["true"] if IS_CONTROL else ["stonework", "volume", "export", "v", "-", "--live"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, env=c.env()) as export:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=c.env()) as export:
             assert export.stdout and (IS_CONTROL or export.stdout.read(M) == b"f" * M)
             errno = next(filter(None, (guest.write(index * M, b"o" * M) for index in range(16))), 0)
-            while export.stdout.read(M):
-                pass
-        assert export.returncode == 0
+            said = export.communicate()[1]
+        assert errno or IS_CONTROL or export.returncode == 1 and b"needs its space" in said, said
         verdict(errno, f"an overwrite fails with errno {errno} during a live export")
 
 

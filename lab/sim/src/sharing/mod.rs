@@ -108,17 +108,27 @@ impl Attachments {
             in_use().any(|one| one.role == Role::Writer),
         ) {
             (0, _) | (1, true) => Mode::Sole,
-            (_, true) if self.is_exclusive => Mode::Watched,
+            (_, true) if self.has_one_writer() => Mode::Watched,
             (_, true) => Mode::Shared,
             (_, false) => Mode::SharedReads,
         }
+    }
+
+    fn has_one_writer(&self) -> bool {
+        self.is_exclusive
+            || self
+                .present
+                .values()
+                .filter(|one| one.role == Role::Writer)
+                .count()
+                == 1
     }
 
     /// The credentials by which the steward works. It keeps a log shared for as long as that has a writer.
     pub fn for_steward(&self, mut credentials: Credentials) -> Credentials {
         let has_writer = || self.present.values().any(|one| one.role == Role::Writer);
         if credentials.volume.log.sharing.is_some() && has_writer() {
-            credentials.demands.mode = match self.is_exclusive {
+            credentials.demands.mode = match self.has_one_writer() {
                 true => Mode::Watched,
                 false => Mode::Shared,
             };
