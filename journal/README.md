@@ -274,6 +274,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2420](2420-revoke-was-confirmed-while-a-grant-was-valid.md) | `revoke` was confirmed while the node's grant was valid |
 | [2421](2421-no-segment-is-stored-under-a-grant-to-read.md) | No segment is stored under a grant to read |
 | [2422](2422-a-snapshot-obeys-a-revoked-admin.md) | A manager on a snapshot obeys a revoked admin |
+| [2423](2423-blank-leavers-fork-a-group.md) | Blank leavers fork a group after a restore |
 | [2440](2440-a-sharer-waits-for-room.md) | A sharer waits for room, and is not told ENOSPC |
 | [2441](2441-an-attempt-to-refute-no-cure.md) | An attempt to refute "no cure" |
 | [2460](2460-a-salvage-decides-again.md) | A salvage did not decide again when servers came back |

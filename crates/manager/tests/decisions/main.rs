@@ -9,6 +9,7 @@ mod clones;
 mod doubts;
 mod extremes;
 mod faults;
+mod forked_groups;
 mod full_clusters;
 mod histories;
 mod joiners;
