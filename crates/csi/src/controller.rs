@@ -1,5 +1,8 @@
 //! The controller service: volumes, attachments and snapshots. An orchestrator stores what these
 //! calls return where many can read it, so no attachment's address is ever returned.
+//!
+//! A `GET` also shows changes that the servers have yet to confirm. So a call that finds its work done
+//! still asks for the change, whose response waits for them.
 
 use std::collections::HashMap;
 
@@ -183,20 +186,22 @@ impl Controller {
             (0, limit) => (limit - limit % block_bytes).min(DEFAULT_SIZE_BYTES),
             _ => 0,
         };
-        let size_bytes = size_in(range, floor_bytes.max(min_bytes), BLOCK_BYTES)?;
+        let mut size_bytes = size_in(range, floor_bytes.max(min_bytes), BLOCK_BYTES)?;
 
+        let mut block_bytes = None;
         if let Some(old) = found(self.volume(name))? {
             let fits = size_in(range, old.size_bytes, old.block_bytes).ok() == Some(old.size_bytes);
-            return match fits && old.parent.is_none() && old.code == template.code {
-                true => Ok(old.size_bytes),
-                false => Err(Status::already_exists(format!(
+            if !fits || old.parent.is_some() || old.code != template.code {
+                return Err(Status::already_exists(format!(
                     "{name} exists, with another size, code or source"
-                ))),
-            };
+                )));
+            }
+            (size_bytes, block_bytes) = (old.size_bytes, Some(old.block_bytes));
         }
         let new = NewVolume {
             name: name.into(),
             size_bytes,
+            block_bytes,
             ..template
         };
         Ok(self
@@ -209,17 +214,25 @@ impl Controller {
     /// has yet to grow.
     fn create_clone(&self, name: &str, source: Source, range: CapacityRange) -> Result<u64> {
         let Source { volume, snapshot } = source;
+        let ask = || -> Result<model::Volume> {
+            let new = NewClone {
+                name: name.into(),
+                snapshot: snapshot.map(Into::into),
+                ..Default::default()
+            };
+            self.api
+                .send("POST", &format!("/volumes/{volume}/clones"), new)
+        };
         if let Some(old) = found(self.volume(name))? {
             let fits = size_in(range, old.size_bytes, old.block_bytes).is_ok();
-            let Some(parent) = old.parent.as_ref().filter(|it| fits && source.may_be(it)) else {
+            if !fits || !old.parent.as_ref().is_some_and(|it| source.may_be(it)) {
                 return Err(Status::already_exists(format!(
                     "{name} exists, with another size or source"
                 )));
-            };
-            // Otherwise the API's own snapshot is left, and asking again deletes that.
-            if snapshot.is_some() || parent.snapshot.is_none() {
-                return self.grow(&old, range);
             }
+            // The source may have been deleted since.
+            found(ask())?;
+            return self.grow(&old, range);
         }
 
         // A size that cannot be met must leave nothing behind.
@@ -234,14 +247,10 @@ impl Controller {
         };
         size_in(range, source_bytes, parent.block_bytes)?;
 
-        let new = NewClone {
-            name: name.into(),
-            snapshot: snapshot.map(Into::into),
-            ..Default::default()
-        };
-        let clone = self
-            .api
-            .send("POST", &format!("/volumes/{volume}/clones"), new)?;
+        let clone = ask()?;
+        if size_in(range, clone.size_bytes, clone.block_bytes).ok() == Some(clone.size_bytes) {
+            return Ok(clone.size_bytes);
+        }
         let outcome = self.grow(&clone, range);
         // After a refusal, the orchestrator believes that there is no volume, and would never delete it.
         let is_refusal = |it: &Status| {
@@ -259,19 +268,14 @@ impl Controller {
     /// Returns the size.
     fn grow(&self, volume: &model::Volume, range: CapacityRange) -> Result<u64> {
         let size_bytes = size_in(range, volume.size_bytes, volume.block_bytes)?;
-        if size_bytes > volume.size_bytes {
-            let path = format!("/volumes/{}/size", volume.name);
-            self.api.send::<model::Volume>(
-                "PUT",
-                &path,
-                NewSize {
-                    size_bytes,
-                    force: false,
-                    reconnect: false,
-                },
-            )?;
-            tracing::info!("grew {} to {size_bytes} bytes", volume.name);
-        }
+        let new = NewSize {
+            size_bytes,
+            force: false,
+            reconnect: false,
+        };
+        let path = format!("/volumes/{}/size", volume.name);
+        self.api.send::<model::Volume>("PUT", &path, new)?;
+        tracing::info!("{} has {size_bytes} bytes", volume.name);
         Ok(size_bytes)
     }
 

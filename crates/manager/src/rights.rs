@@ -395,10 +395,12 @@ impl TenantRights<'_> {
         *grow_to_bytes = allowance.quota_bytes.min(*grow_to_bytes);
 
         // The handler refuses a name that is taken, and tells whether the request is done already.
-        match self.registry.volume_names().contains_key(name) {
-            true => Ok(()),
-            false => self.check_quota(size_bytes, 1),
-        }
+        // The tenant's limits may have changed since then.
+        let Some(id) = self.registry.volume_names().get(name) else {
+            return self.check_quota(size_bytes, 1);
+        };
+        *limits = self.registry.volumes[id].limits;
+        Ok(())
     }
 
     fn check_quota(&self, added_bytes: u64, added_volumes: u64) -> Result<(), Refusal> {

@@ -42,16 +42,20 @@ impl Manager {
     ) -> Response {
         let has_applied = self.registry.has_applied(stamp.key);
         if has_applied && let Some(subject) = idempotency::subject(&request) {
-            idempotency::check_same_volume(&self.registry, stamp, &request)?;
+            let applied_to = self.registry.applied_to(stamp.key);
+            if !matches!(subject, Subject::DeletedVolume(_)) {
+                idempotency::check_same_ids(&self.registry, &applied_to, &request)?;
+            }
             return match subject {
                 Subject::Volume(name) => self.show_volume(&name),
                 // A recovery may have given the deletion up, and an older volume may have had the name.
                 Subject::DeletedVolume(_) if stamp.seen_changes < self.registry.meta.resumed_at => {
                     Err(confirmation::unknown_outcome())
                 }
-                Subject::DeletedVolume(name) => {
-                    volumes::last_deleted(&self.registry, &name).map(|id| Reply::Number(id.0))
-                }
+                Subject::DeletedVolume(name) => (applied_to.first().copied())
+                    .or_else(|| self.registry.last_deleted(&name).map(|id| id.0))
+                    .map(Reply::Number)
+                    .ok_or_else(confirmation::unknown_outcome),
                 Subject::Snapshots(volume) => self.list_snapshots(&volume),
                 Subject::Server(name) => self.show_server(&name),
                 Subject::Nothing => Ok(Reply::Done),
@@ -67,11 +71,14 @@ impl Manager {
         if has_applied && let AdminRequest::Invite(it) = &request {
             return tokens::invited_kind(&self.registry, &it.name, &it.purpose).map(Reply::Invited);
         }
-        let attached = idempotency::volume_to_attach(&self.registry, &request);
-        targets.extend(attached.map(Target::Attached));
+        let before = idempotency::ids(&self.registry, &request);
         let number = self.registry.count_applied();
-        let reply = self.apply(admin, request)?;
+        let reply = self.apply(admin, request.clone())?;
         if !has_applied && !targets.is_empty() {
+            // After a deletion, the name means nothing.
+            let after = idempotency::ids(&self.registry, &request);
+            let ids = if after.is_empty() { before } else { after };
+            targets.extend(ids.into_iter().map(Target::Id));
             self.registry.note_applied(number, stamp.key, targets);
         }
         Ok(reply)

@@ -9,18 +9,38 @@ use crate::names;
 /// Far more requests than can be applied while one caller looks for the leader.
 const MAX_IDEMPOTENCY_KEYS: u64 = 32_768;
 
+impl IdempotencyKey {
+    fn ids(&self) -> impl Iterator<Item = u64> {
+        self.targets.iter().filter_map(|it| match it {
+            Target::Id(id) => Some(*id),
+            _ => None,
+        })
+    }
+}
+
 impl Registry {
     pub(crate) fn has_applied(&self, request: u128) -> bool {
         self.applied_requests.contains(&request)
     }
 
-    /// The volume that this request has attached, if any.
-    pub(crate) fn attached_by(&self, request: u128) -> Option<VolumeId> {
+    /// The [ids](crate::requests::idempotency::ids) to which this request was applied.
+    pub(crate) fn applied_to(&self, request: u128) -> Vec<u64> {
         let mut applied = self.state.idempotency_keys.values();
-        match applied.rfind(|it| it.request == request)?.targets.last()? {
-            Target::Attached(id) => Some(*id),
-            _ => None,
-        }
+        let key = applied.rfind(|it| it.request == request);
+        key.into_iter().flat_map(IdempotencyKey::ids).collect()
+    }
+
+    /// The volume that was last deleted under this name. If the log has forgotten that, it is the newest.
+    pub(crate) fn last_deleted(&self, name: &str) -> Option<VolumeId> {
+        let volumes = &self.state.volumes;
+        let is_meant =
+            |id: &VolumeId| (volumes.get(id)).is_some_and(|it| it.is_deleted && it.name == name);
+        let logged = (self.state.idempotency_keys.values()).filter_map(|it| it.ids().next());
+        volumes
+            .keys()
+            .copied()
+            .chain(logged.map(VolumeId))
+            .rfind(is_meant)
     }
 
     /// How many of the admins' changes have ever been applied, which is the number of the next. Each

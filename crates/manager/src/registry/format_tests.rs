@@ -300,7 +300,7 @@ fn idempotency_key() -> IdempotencyKey {
             Target::RebuildRate,
             Target::Everything,
             Target::Tenancy("e".into()),
-            Target::Attached(VolumeId(2)),
+            Target::Id(2),
         ],
     }
 }

@@ -11,8 +11,8 @@
 
 use stonework_control::message::{AdminRequest, Stamp};
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::VolumeId;
 
+use super::attachments;
 use crate::names;
 use crate::registry::{Registry, Target};
 
@@ -198,30 +198,37 @@ pub(crate) fn check_not_overtaken(
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 
-/// The volume that the request would attach now, if any.
-pub(crate) fn volume_to_attach(registry: &Registry, request: &AdminRequest) -> Option<VolumeId> {
-    match request {
-        AdminRequest::Attach { volume, .. } | AdminRequest::AttachStandby { volume, .. } => {
-            registry.find_subject(volume).ok().map(|(id, _)| id)
+/// What the request's names mean now: the id of its volume, and after that the id of an attach's attachment.
+pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
+    let volume = match subject(request) {
+        Some(Subject::Volume(name) | Subject::DeletedVolume(name) | Subject::Snapshots(name)) => {
+            registry.find_volume(names::volume_of(&name)).ok()
         }
         _ => None,
+    };
+    let mut ids = Vec::from_iter(volume.map(|it| it.0));
+    if let AdminRequest::Attach { volume, node, .. }
+    | AdminRequest::AttachStandby { volume, node, .. } = request
+        && let Ok((attachment, _)) = attachments::find(registry, node, volume)
+    {
+        ids.push(attachment.0);
     }
+    ids
 }
 
-/// Refuses the repeat of an attach whose response would have the address of another volume.
-pub(crate) fn check_same_volume(
+/// Refuses a repeat whose response would describe another volume, or have the address of another attachment.
+pub(crate) fn check_same_ids(
     registry: &Registry,
-    stamp: Stamp,
+    applied_to: &[u64],
     request: &AdminRequest,
 ) -> Result<(), Refusal> {
-    if let Some(named) = volume_to_attach(registry, request)
-        && (registry.attached_by(stamp.key)).is_some_and(|id| id != named)
-    {
-        let message = "this command took effect once, but another volume has that name by now";
-        return Err(Refusal::new(RefusalKind::Overtaken, message)
-            .hint("see `stonework volume list`; a volume that was renamed is still attached"));
+    if (applied_to.iter().zip(ids(registry, request))).all(|(&then, now)| then == now) {
+        return Ok(());
     }
-    Ok(())
+    let message =
+        "this command took effect once, but its name means another volume or attachment by now";
+    Err(Refusal::new(RefusalKind::Overtaken, message)
+        .hint("see `stonework volume list`; a volume that was renamed keeps the change"))
 }
 
 /// Refuses a `resume` that would end a later recovery than its sender saw.

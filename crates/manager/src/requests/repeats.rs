@@ -8,7 +8,7 @@
 use stonework_control::message::AdminRequest;
 use stonework_control::{Refusal, TenancyRequest};
 
-use super::{idempotency, volumes};
+use super::idempotency;
 use crate::confirmation::{Revoked, check_deletion, check_name};
 use crate::names;
 use crate::registry::{Target, log_members};
@@ -30,7 +30,7 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
         changes.rfind(|it| it.contains(&target)).unwrap_or_default()
     };
     let new_name_of = |name| match last_change_of(name) {
-        [Target::Volume(old), Target::Volume(new)] if old == name => Some(new),
+        [Target::Volume(old), Target::Volume(new), ..] if old == name => Some(new),
         _ => None,
     };
     let has_existed = || {
@@ -40,7 +40,7 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
     let gone = match request {
         AdminRequest::DeleteVolume { name, .. }
             if let Err(gone) = registry.find_volume(name)
-                && let Ok(id) = volumes::last_deleted(registry, name)
+                && let Some(id) = registry.last_deleted(name)
                 && new_name_of(name).is_none() =>
         {
             // Servers that have been removed since can confirm nothing any more.

@@ -50,6 +50,7 @@ pub(crate) fn create(
         let (entry, taken) = (&registry.volumes[&id], name_is_taken(&name));
         let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
             && (entry.record.block_bytes, entry.record.code) == (block_bytes, code)
+            && entry.record.ancestry.ancestors.is_empty()
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
@@ -351,15 +352,6 @@ pub(crate) fn delete(
         "deleted a volume"
     );
     Ok(id)
-}
-
-/// The newest of the deleted volumes that had the name.
-pub(crate) fn last_deleted(registry: &Registry, name: &str) -> Result<VolumeId, Refusal> {
-    let mut volumes = registry.volumes.iter();
-    volumes
-        .rfind(|&(&id, entry)| entry.name == name && registry.is_deleted(id))
-        .map(|(&id, _)| id)
-        .ok_or_else(|| names::not_found("volume", name))
 }
 
 fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {

@@ -28,6 +28,7 @@ mod pins_on_full_disks;
 mod racks;
 mod refusals;
 mod renaming;
+mod repeats;
 mod reports;
 mod restores;
 mod retirement;

@@ -149,7 +149,17 @@ fn take_snapshot(
     volume: &Volume,
     monitor: &CopyMonitor,
 ) -> Result<()> {
-    let snapshot = admin.create_snapshot(name)?;
+    let snapshot = admin.create_snapshot(name).map_err(|error| match error {
+        // It is not "done already", since it may hold only a part of the difference.
+        stonework_control::Error::Refused(it) if it.is_done_already => {
+            let message = format!("another command has taken {name} during the import");
+            let refusal = Refusal::new(RefusalKind::Exists, message);
+            refusal
+                .hint("delete that snapshot, which may lack a part of the difference")
+                .into()
+        }
+        error => error,
+    })?;
     let check_still_held = |()| Ok(volume.status(0, 1).map(drop)?);
     let taken = monitor
         .await_snapshot(admin, &snapshot)
