@@ -4,14 +4,12 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
-| The repeats of API requests other than an attach are answered by name. | 2135 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | A copy that QEMU regroups after a lost connection with `werror=stop` is not guarded, nor perhaps one that LUKS or qcow2 cuts anew. | 2120 |
 | `volume create` and the library do not wait for the servers, so a restore can lose a volume that was never written. | 2066 |
 | A restore drops the groups that a growth had yet to add. | |
 | The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
-| A retry of the CSI driver's growth or clone succeeds without confirmation. A detach in doubt loses its key if the controller restarts. | 2029 |
-| Seen once: a repeated `DELETE` gave 204 while a newer volume had the name, and creating an empty volume gave 200 for a clone. | |
+| A CSI detach in doubt loses its key if the controller restarts. | 2029 |
 | With 2f servers down, an export that is killed leaves a log that cannot be closed. | 2309 |
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stall with `HISTORY_SEEDS=25..26`, while they remove a server. They did so before 2062 too. | 2062 |

@@ -283,3 +283,19 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2463](2463-a-removal-ignored-the-host-of-a-clone.md) | A server was removed before a clone's host had heard |
 | [2480](2480-rot-in-a-removal-cost-a-server-its-logs.md) | Rot in the record of a removal cost a server its logs |
 | [2481](2481-what-the-store-assumed-of-linux-and-redb.md) | What the store and the manager wrongly assumed of Linux and redb |
+| [2500](2500-a-repeated-deletion-confirms-another-volume.md) | A repeated deletion confirms another volume |
+| [2501](2501-a-repeated-request-describes-another-volume.md) | A repeated request describes another volume |
+| [2502](2502-a-repeated-attach-gets-its-successors-uri.md) | A repeated attach gets its successor's URI |
+| [2503](2503-a-retried-csi-call-succeeds-unconfirmed.md) | A retried CSI call succeeds unconfirmed |
+| [2504](2504-an-empty-volume-holds-a-clones-data.md) | An empty volume holds a clone's data |
+| [2505](2505-an-import-is-done-already-with-half-a-snapshot.md) | An import is done already with half a snapshot |
+| [2510](2510-a-tenants-changes-get-429.md) | A tenant's changes get 429 |
+| [2511](2511-a-clones-trim-of-holes-gets-enospc.md) | A clone's trim of holes gets ENOSPC |
+| [2512](2512-no-server-can-be-drained-or-removed.md) | No server can be drained or removed |
+| [2513](2513-new-volumes-hang-in-a-repaired-cluster.md) | New volumes hang in a repaired cluster |
+| [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
+| [2516](2516-a-servers-removal-never-ends.md) | A server's removal never ends |
+| [2517](2517-a-detached-volume-is-unreadable-after-a-power-cut.md) | A detached volume is unreadable after a power cut |
+| [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md) | A detached volume is unreadable after a reader has left |
+| [2519](2519-a-volumes-only-reader-hangs.md) | A volume's only reader hangs |
+| [2520](2520-a-running-guest-stops-reading-when-dead-servers-are-replaced.md) | A running guest stops reading when dead servers are replaced |

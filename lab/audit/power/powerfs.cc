@@ -52,6 +52,7 @@ struct Machine {
     // The next change that matches `trap` fails with `trap_errno`, or else is delayed by `trap_ms`.
     string trap;
     int trap_errno = 0, trap_ms = 0;
+    u64 seek = 0, lag = 0, rate = 0, busy = 0, life = 0;
 };
 
 // The values that something has had since it was durable, each with the number of its change.
@@ -134,7 +135,9 @@ static bool matches(const string &pattern, const string &change) {
 }
 
 // Keeps the request unanswered if its machine has no power.
+static bool stale = false;
 static bool is_held(fuse_req_t request, Machine *machine) {
+    if (stale) return fuse_reply_err(request, EIO), true;
     if (!machine || machine->power == Machine::ON) return false;
     if (machine->power == Machine::OFF) machine->held.push_back(request);
     else fuse_reply_err(request, EIO);
@@ -161,6 +164,13 @@ static bool is_trapped(fuse_req_t request, Machine *machine, const string &chang
 // Runs `work` after a random time around `microseconds`, and now and then much later.
 static void later(u64 microseconds, std::function<void()> work) {
     timers.emplace(now() + below(2 * microseconds) * (below(100) ? 1 : 20), std::move(work));
+}
+
+// Operations take turns for `seek` microseconds and their bytes at `rate`, and then wait for `lag` side by side.
+static void on_disk(Machine *machine, u64 bytes, u64 microseconds, std::function<void()> work) {
+    if (!machine || !(machine->seek || machine->lag || machine->rate)) return later(microseconds, work);
+    machine->busy = std::max(machine->busy, now()) + machine->seek + (machine->rate ? bytes * 1000000 / machine->rate : 0);
+    timers.emplace(machine->busy + machine->lag, [=, life = machine->life] { stale = life != machine->life, work(), stale = false; });
 }
 
 // Files.
@@ -305,13 +315,16 @@ static int command(const string &line) {
     if (verb == "garble") return words >> garbles, 0;
     if (verb == "latency") return words >> sync_microseconds, 0;
     if (verb == "fuse" || verb == "fail" || verb == "stall") words >> number >> pattern;
-    if (verb == "capacity") words >> number;
+    if (verb == "capacity" || verb == "seek" || verb == "lag" || verb == "rate") words >> number;
     if (verb == "fuse") fuse_wire = {number, pattern, "", {}};
 
     while (words >> name) {
         if (!machines.count(name)) return ENOENT;
         Machine &machine = machines[name];
         if (verb == "fuse") fuse_wire.machines.push_back(&machine);
+        else if (verb == "seek") machine.seek = number;
+        else if (verb == "lag") machine.lag = number;
+        else if (verb == "rate") machine.rate = number;
         else if (verb == "off") machine.power = Machine::OFF;
         else if (verb == "capacity") machine.capacity = number;
         else if (verb == "fail") machine.trap = pattern, machine.trap_errno = number;
@@ -322,7 +335,7 @@ static int command(const string &line) {
             if (verb == "drain") continue;
             // Whatever is still on its way belongs to the time before the cut.
             while (!timers.empty() && timers.begin()->first < now() + 200'000) timers.extract(timers.begin()).mapped()();
-            roll_back(*machine.top);
+            roll_back(*machine.top), machine.life++;
             machine.power = Machine::ON;
         } else return EINVAL;
     }
@@ -389,7 +402,7 @@ static void sync_node(fuse_req_t request, fuse_ino_t ino, int, fuse_file_info *)
     string change = (S_ISDIR(node->mode) ? "syncdir:" : "sync:") + node->name;
     if (is_trapped(request, node->machine, change)) return;
     count_change(node->machine, change);
-    later(sync_microseconds, [=, through = last_change] {
+    on_disk(node->machine, 0, sync_microseconds, [=, through = last_change] {
         if (is_held(request, node->machine)) return;
         if (!matches(ignored_syncs, change)) {
             settle_pages(*node, 0, UINT64_MAX, through);
@@ -428,13 +441,13 @@ static void write_file(fuse_req_t request, fuse_ino_t ino, const char *data, siz
         });
     };
     if (stall) timers.emplace(now() + stall, land);
-    else later(50, land);
+    else on_disk(machine, asked, 50, land);
 }
 
 static void read_file(fuse_req_t request, fuse_ino_t ino, size_t asked, off_t offset, fuse_file_info *) {
     NODE(node, ino);
     if (is_trapped(request, node->machine, "read:" + node->name)) return;
-    later(50, [=] {
+    on_disk(node->machine, asked, 50, [=] {
         if (is_held(request, node->machine)) return;
         string bytes(std::min<u64>(asked, node->size - std::min<u64>(offset, node->size)), 0);
         for (u64 done = 0, part; done < bytes.size(); done += part) {

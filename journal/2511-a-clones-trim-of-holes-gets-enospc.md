@@ -1,0 +1,11 @@
+# 2511: A clone's trim of holes gets ENOSPC
+
+**Found by** an independent test of the clients and connectors, by a model, on real processes.
+
+**How it showed.** On full disks, a new clone could not trim blocks that its parent had never written (P35).
+
+**Cause.** A clone begins with an index and no quota, and `Space::reserved_parts` exempts only an empty index.
+
+**Open.** The cause was read in the code, and no fix has been tried.
+
+**Test.** `lab/reproducers/finds/snapshots/a_clones_trim_of_holes_gets_enospc.py`, which is expected to fail.

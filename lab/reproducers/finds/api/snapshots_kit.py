@@ -1,0 +1,1 @@
+../snapshots/snapshots_kit.py
