@@ -299,3 +299,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md) | A detached volume is unreadable after a reader has left |
 | [2519](2519-a-volumes-only-reader-hangs.md) | A volume's only reader hangs |
 | [2520](2520-a-running-guest-stops-reading-when-dead-servers-are-replaced.md) | A running guest stops reading when dead servers are replaced |
+| [2521](2521-busy-guests-reads-starve.md) | Busy guests' reads starve |
+| [2522](2522-a-shared-volume-hangs-for-good.md) | A shared volume hangs for good |
+| [2523](2523-a-volume-never-opens-while-a-snapshot-waits.md) | A volume never opens while a snapshot waits |
+| [2524](2524-volumes-never-open-after-their-gateways-crash.md) | Volumes never open after their gateway's crash |
