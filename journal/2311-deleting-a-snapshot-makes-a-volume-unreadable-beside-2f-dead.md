@@ -2,13 +2,13 @@
 
 **Found by** an independent test of snapshots and clones, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** A snapshot was deleted in the four seconds before the manager missed two paused servers. Reads of the volume then hung.
 
-`deleting_a_snapshot_makes_a_volume_unreadable_beside_2f_dead.py`, also with `reader`. **Hang.** P19. **Ordinary fault.**
+**Cause.** The steward opened the volume, or fenced its readers' log, to have the freed parts counted. Its commit needed n − f votes, and nothing gave the volume back.
 
-- **Trigger.** `snap rm` within the 4 s before the manager misses two paused servers. Killed servers are missed at once, and do not show it.
-- **Cause.** The volume is overcounted, so the steward opens it, or fences its readers' log (`crates/manager/src/upkeep.rs`, `review_closer`). Its commit needs n − f votes, and nothing gives the volume back
-  (`crates/volume/src/garbage.rs`, `clean_and_release`). A flattening by the steward that is under way when two servers are killed does the same (seen once, with 400 MiB), and that window is long.
-- **Fix.** A log that only the steward has had, or one without room, has no entries. So the manager can make the volume idle or shared again with no commit.
+**Fix.** [2310](2310-a-detached-clone-is-unreadable-once-two-servers-die-amid-its-flattening.md) covers an idle volume. A fenced shared log without room is opened again when a reader asks, if the volume has no writer and too few servers are up for a close.
+A new log would be unsafe: the fence may have missed 2f+1 members, from which a paused reader could later read old data.
 
-**Test.** `lab/reproducers/finds/snapshots/deleting_a_snapshot_makes_a_volume_unreadable_beside_2f_dead.py`, which is expected to fail.
+**What remains.** By reading, servers that fail between a close's last answer and the proposal of its commit still stop the readers, since that proposal needs q members and cannot be withdrawn.
+
+**Tests.** `a_reader_gets_a_volume_back_from_a_steward_that_cannot_commit`, and `deleting_a_snapshot_makes_a_volume_unreadable_beside_2f_dead.py`, also with `reader`.

@@ -2,12 +2,10 @@
 
 **Found by** an independent test of snapshots and clones, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**How it showed.** Two servers were down, and the 65th attachment of a volume or of its snapshots ended. The volume's reader then hung.
 
-`exporting_a_snapshot_stops_the_volumes_readers_beside_2f_dead.py`. **Hang.** P19; SNAPSHOTS.md, "does not affect the volume's users". **Ordinary fault, no race.**
+**Cause.** The list of ended attachments was full, so the epoch of grants turned. That fences a shared log, which nobody could close.
 
-- **Trigger.** Two servers are down, and the 65th attachment of the volume or of its snapshots ends. Each export is one.
-- **Cause.** A snapshot's ended attachment goes into `grants.fenced`. When that is full, `revoke` turns the epoch and fences a shared log, though nobody can close it (`crates/ledger/src/sharing.rs`).
-- **Fix.** A log without room has nothing to write back, and needs no fence. Otherwise put the turn off while the log cannot be closed.
+**Fix.** That of [2311](2311-deleting-a-snapshot-makes-a-volume-unreadable-beside-2f-dead.md) opens the log again.
 
-**Test.** `lab/reproducers/finds/snapshots/exporting_a_snapshot_stops_the_volumes_readers_beside_2f_dead.py`, which is expected to fail.
+**Test.** `exporting_a_snapshot_stops_the_volumes_readers_beside_2f_dead.py`.

@@ -11,7 +11,7 @@ pub use crate::clones::{
     ancestors_of, clone_of, leave_remnant, may_be_reset, roll_back, set_flattening,
 };
 use crate::sharing::begin_shared_log;
-pub use crate::sharing::{claim, grant, may_open, revoke, share};
+pub use crate::sharing::{claim, grant, may_open, revoke, share, share_with_readers};
 
 /// Where a new log would go.
 #[derive(Default)]
@@ -70,6 +70,17 @@ pub fn spread(volume: &Volume, groups: &[&Group]) -> Option<Volume> {
     Some(next)
 }
 
+/// Whether a host may have used the log. The steward writes no entry and answers no guest, so a log that it has
+/// got with an idle volume is as good as idle.
+pub fn needs_close(volume: &Volume) -> bool {
+    volume.log.is_fenced || !volume.is_idle() && !is_stewards(volume)
+}
+
+/// A host that opens a volume becomes its last writer.
+fn is_stewards(volume: &Volume) -> bool {
+    (volume.user).is_some_and(|user| user.incarnation != volume.last_writer)
+}
+
 /// Gives the next generation to `user`, if the present one is `after`. The caller has checked that the
 /// user is the steward, or a writer that [may open](may_open) the volume.
 /// `steward` is the manager's key.
@@ -90,7 +101,7 @@ pub fn open(
     if user.key != *steward {
         next.last_writer = user.incarnation;
     }
-    if volume.is_idle() {
+    if !needs_close(volume) {
         begin_generation_afresh(&mut next);
         next.log = plan().into_log(next.revision);
     } else {
@@ -105,11 +116,11 @@ pub fn open(
 /// An idle volume gets a new generation too, so that no `Open` that is on its way can take it.
 pub fn fence(volume: &Volume) -> Volume {
     let mut next = copy(volume);
-    if volume.is_idle() {
+    next.user = None;
+    if !needs_close(volume) {
         begin_generation_afresh(&mut next);
     } else {
         next.generation = Generation(next.revision);
-        next.user = None;
         next.log.is_fenced = true;
     }
     next
@@ -295,8 +306,7 @@ fn view_after(volume: &Volume, commit: &Commit) -> View {
     }
     catalogs.sort_by_key(|(group, _)| *group);
 
-    let is_stewards = (volume.user).is_some_and(|user| user.incarnation != volume.last_writer);
-    let stamped_since = match is_stewards {
+    let stamped_since = match is_stewards(volume) {
         true => before.stamped_since,
         false => LogId(volume.revision + 1),
     };

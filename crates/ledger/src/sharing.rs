@@ -9,7 +9,7 @@ use stonework_map::{
 };
 use stonework_mutant::mutant;
 
-use crate::next::{LogPlan, begin_generation_afresh, copy, fence};
+use crate::next::{LogPlan, begin_generation_afresh, copy, fence, needs_close};
 
 /// Gives an idle volume a shared log, which needs no commit. The log has no room, which suits readers.
 /// The first writer has it closed, and the steward finds room for the next.
@@ -19,6 +19,29 @@ pub fn share(volume: &Volume, mode: Mode, plan: impl FnOnce() -> LogPlan) -> Opt
         begin_shared_log(&mut next, mode, plan(), SharedRoom::default());
         next
     })
+}
+
+/// Takes the volume from a user that cannot commit, and gives it to its readers, if the last commit has all its
+/// writes. The volume has no writer.
+///
+/// A shared log without room is opened again, and not replaced. Its fence may not have reached a quorum, so a
+/// reader could go on in it after the next log has had writes.
+pub fn share_with_readers(volume: &Volume, plan: impl FnOnce() -> LogPlan) -> Option<Volume> {
+    let (mut next, log) = (copy(volume), &volume.log);
+    if !needs_close(volume) {
+        begin_shared_log(&mut next, Mode::SharedReads, plan(), SharedRoom::default());
+    } else if log.is_fenced
+        && log.sharing.is_some()
+        && log.quota_bytes == 0
+        && log.lost_members.count() == 0
+    {
+        (next.log.is_fenced, next.user) = (false, None);
+        next.last_writer = Incarnation(0);
+        begin_generation_afresh(&mut next);
+    } else {
+        return None;
+    }
+    (!volume.is_deleted).then_some(next)
 }
 
 /// Whether a writer may open the volume. Its close of a shared log would discard the stamps, from which the

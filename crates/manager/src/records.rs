@@ -703,6 +703,11 @@ impl Parts<'_> {
             && (ticket.attachment)
                 .is_some_and(|it| self.registry.attachments[&it].access.may_write());
         match ticket.petition {
+            Petition::Share
+                if mode == Mode::SharedReads && !self.placer().can_be_closed(&volume) =>
+            {
+                next::share_with_readers(&volume, || self.placer().idle_plan(&volume)).into()
+            }
             Petition::Share if mode != Mode::Sole => {
                 next::share(&volume, mode, || self.placer().idle_plan(&volume)).into()
             }
@@ -751,7 +756,7 @@ impl Parts<'_> {
             return Outcome::Wait;
         }
 
-        let plan = volume.is_idle().then(|| match user.key == steward {
+        let plan = (!next::needs_close(volume)).then(|| match user.key == steward {
             true => Some(self.placer().idle_plan(volume)),
             false => self.placer().plan(volume),
         });
@@ -760,7 +765,7 @@ impl Parts<'_> {
         }
         let plan = || {
             plan.flatten()
-                .expect("only an idle volume gets a log as it is opened")
+                .expect("only a volume that needs no close gets a log as it is opened")
         };
         let mut next = next::open(volume, user, after, &steward, plan);
         if let Some(next) = next

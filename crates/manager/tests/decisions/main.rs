@@ -7,6 +7,7 @@ mod blank_witnesses;
 mod claims;
 mod clones;
 mod doubts;
+mod empty_logs;
 mod extremes;
 mod faults;
 mod forked_groups;

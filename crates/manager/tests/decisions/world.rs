@@ -723,8 +723,17 @@ impl World {
 
     /// Attaches the volume for one of several writers, and starts a handle.
     pub fn share(&mut self, index: usize, name: &str) {
+        self.start_handle(index, name, Access::Shared, volume::Role::Writer);
+    }
+
+    /// The same for a reader.
+    pub fn open_reader(&mut self, index: usize, name: &str) {
+        self.start_handle(index, name, Access::ReadOnly, volume::Role::Reader);
+    }
+
+    fn start_handle(&mut self, index: usize, name: &str, access: Access, role: volume::Role) {
         let (volume, node) = (name.into(), HOST_NAMES[index].into());
-        let (access, force) = (Access::Shared, false);
+        let force = false;
         (self.admin(AdminRequest::Attach {
             volume,
             node,
@@ -736,13 +745,7 @@ impl World {
         let found = self.find(index, name).unwrap();
         let credentials = found.credentials.verify(&key("manager").public()).unwrap();
         let (host, key) = (&mut self.hosts[index], key(HOST_NAMES[index]).into());
-        let handle = Handle::start(
-            &host.resources,
-            Tuning::default(),
-            key,
-            volume::Role::Writer,
-            credentials,
-        );
+        let handle = Handle::start(&host.resources, Tuning::default(), key, role, credentials);
         host.holders.remove(&found.attachment.volume);
         host.handles
             .insert(found.attachment.volume, (found.attachment.id, handle));

@@ -126,3 +126,19 @@ fn what_a_survivor_reads_without_the_manager_and_a_member_stays() {
         story.read(survivor, 0);
     });
 }
+
+/// An open bug. No member can tell this entry from a slow writer's.
+#[test]
+#[should_panic(expected = "a promise is broken: Wrong")]
+fn a_dead_sharers_entry_that_arrives_after_a_survivors_read_has_no_effect() {
+    Story::tell(|story| {
+        let [dead, survivor] = story.writers();
+        let late = story.hold_for(dead, Site::Append, 0..6);
+        story.write(dead, 0);
+        story.power_off(dead);
+
+        story.read(survivor, 0);
+        story.go(late);
+        story.read(survivor, 0);
+    });
+}
