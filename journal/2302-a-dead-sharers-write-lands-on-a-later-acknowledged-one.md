@@ -21,12 +21,14 @@ That is linearizable, since the dead write never ended. But a cluster file syste
 | Timestamps from clocks | They do nothing for reads, and a wrong clock would decide what is read. |
 | The reader writes the old value above the entry | The entry's writer may be alive, and have it acknowledged. To exclude that takes consensus, which the close already is. |
 | The reader waits for the close without limit | Tried. It broke `reads_go_on_in_a_full_log_whose_members_have_given_their_room_to_different_writers`, since reads must go on with no manager. |
-| After a while it makes do with four denials | Tried. `strict.py` then found that a liar's block could not be read with no manager and one member down. So after three seconds the reader passes over the entry. |
+| After a while it makes do with four denials | Tried. `strict.py` then found that a liar's block could not be read with no manager and one member down. So the reader passes over the entry once no manager has answered for three seconds. |
 
 **Cost.** The data protocol changes. A write that meets another in flight checks two signatures. A read that meets a write in flight takes up to two more rounds. One that meets a dead or stalled writer's entry at two members waits a second and a close, or four seconds with no manager.
 A story that demanded such a read at once now allows two seconds.
 
-**What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives, even on the survivor's write. An untried cure is a deadline on each member's own clock, which the first round would hand out.
+**What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives, even on the survivor's write. By reading, a liar can also hide an entry that no correct member encloses, as in a block status or a large read of many tiny entries.
+For late entries, an untried cure is a deadline on each member's own clock, which the first round would hand out.
 
 **Tests.** `dead_sharers::` in the simulator, with the mutants `ignores_signed_times`, `never_wary` and `few_deniers`, and `a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`.
-A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read.
+A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read, so it has a story of its own, and random seeds no longer have to catch it.
+`few_times` and `low_time` need a timestamp far ahead, and `low_candidate` also ignores signed entries. Entries 2464 to 2467 tell what this fix broke.

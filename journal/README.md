@@ -281,6 +281,10 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2461](2461-a-salvage-presumed-a-segment.md) | A salvage presumed that a server which was down had every segment |
 | [2462](2462-one-removal-was-consent-for-others.md) | The removal of one server counted as consent for others |
 | [2463](2463-a-removal-ignored-the-host-of-a-clone.md) | A server was removed before a clone's host had heard |
+| [2464](2464-a-reader-took-a-busy-manager-for-absent.md) | A reader took a busy manager for an absent one |
+| [2465](2465-a-survivors-read-stalled-for-minutes.md) | A survivor's read stalled for minutes |
+| [2466](2466-a-correct-reader-starved-a-slow-sharer.md) | A correct reader starved a sharer on slow links |
+| [2467](2467-reads-of-hot-blocks-take-three-rounds.md) | Too many reads of hot blocks take three rounds |
 | [2480](2480-rot-in-a-removal-cost-a-server-its-logs.md) | Rot in the record of a removal cost a server its logs |
 | [2481](2481-what-the-store-assumed-of-linux-and-redb.md) | What the store and the manager wrongly assumed of Linux and redb |
 | [2500](2500-a-repeated-deletion-confirms-another-volume.md) | A repeated deletion confirms another volume |

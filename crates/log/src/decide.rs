@@ -27,6 +27,9 @@ const SLACK: Duration = Duration::from_secs(2);
 /// How long each question of a salvage waits for such members, since an entry may survive only with their help.
 const SALVAGE_SLACK: Duration = Duration::from_secs(10);
 
+/// The longest that a reader waits for members beyond a quorum, before it looks at the time and asks again.
+const READERS_SLACK: Duration = Duration::from_millis(250);
+
 /// An open log has moved on, and what a reader has asked for is gone. The reader starts again.
 pub(crate) struct Overtaken;
 
@@ -35,7 +38,7 @@ pub(crate) enum Asker {
     /// The time is when its slack ends, and is set when it first waits for more than a quorum.
     Closer(OnceCell<Time>),
     /// It gives up this long after a member has said `Collected`, since that may be a lie. It waits as long
-    /// for members beyond a quorum.
+    /// for members beyond a quorum, up to [`READERS_SLACK`].
     Reader(Duration),
 }
 
@@ -253,7 +256,7 @@ impl Inquiry<'_> {
                 before(*slack_ends.get_or_init(|| context.now() + SLACK)).await
             }
             Asker::Reader(patience) if poll.answers >= needed && is_in_doubt => {
-                before(context.now() + *patience).await
+                before(context.now() + READERS_SLACK.min(*patience)).await
             }
             _ if poll.answers >= needed => None,
             Asker::Reader(_) if poll.collectors.len() > self.code().faults() => {

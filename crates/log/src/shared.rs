@@ -46,7 +46,10 @@ pub(crate) struct State {
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
     /// The latest attachment of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
-    /// Since when a request has needed the log to be closed.
+    /// How many logs in a row before this one the client has had closed for a doubt, and whether this one too.
+    pub doubted_logs: Cell<u32>,
+    pub is_doubted: Cell<bool>,
+    /// Since when a request has needed the log to be closed, and no manager has answered.
     pub close_needed_at: Cell<Option<Time>>,
     changed: Signal,
 }
@@ -64,6 +67,8 @@ impl SharedLog {
             volume: session.volume(),
             unsent_tags: RefCell::default(),
             latest_author: Cell::default(),
+            doubted_logs: Cell::new(0),
+            is_doubted: Cell::new(false),
             close_needed_at: Cell::new(None),
             changed: Signal::default(),
         }))
@@ -102,6 +107,19 @@ impl SharedLog {
         let now = self.0.session.context().now();
         self.0.close_needed_at.update(|at| at.or(Some(now)));
         self.0.changed.notify();
+    }
+
+    /// Notes that a manager has answered the petition for a close, so that readers go on waiting for it.
+    pub fn note_managers_answer(&self) {
+        let now = self.0.session.context().now();
+        self.0.close_needed_at.update(|at| at.map(|_| now));
+    }
+
+    /// Takes over what this client has learned in its last log.
+    pub fn follow(&self, last: &Self) {
+        if last.0.is_doubted.get() {
+            (self.0.doubted_logs).set(last.0.doubted_logs.get().saturating_add(1));
+        }
     }
 
     /// Ends once a request needs the log to be closed.

@@ -32,7 +32,11 @@ const LAST_PATIENCE: Duration = Duration::from_secs(60);
 /// How long an entry may be in doubt before its reader has the log closed.
 const MAX_DOUBT: Duration = Duration::from_secs(1);
 
-/// Reads must go on without a manager. So once a close has not begun for this long, a reader passes over the entries
+/// The entry's writer may only be slow, and would repeat it in every log. So that time doubles with each log in a
+/// row that is closed for a doubt, until it is longer than a log lasts.
+const MAX_DOUBLINGS: u32 = 5;
+
+/// Reads must go on without a manager. So once none has answered for this long, a reader passes over the entries
 /// that are in doubt. One of them may then count later, which is still linearizable.
 const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(3);
 
@@ -285,7 +289,11 @@ impl Attempt<'_> {
                 return Ok((counted, rounds));
             }
 
-            if context.now() >= *doubted_at.get_or_insert(context.now()) + MAX_DOUBT {
+            let doublings = self.log.0.doubted_logs.get().min(MAX_DOUBLINGS);
+            if context.now()
+                >= *doubted_at.get_or_insert(context.now()) + MAX_DOUBT * (1 << doublings)
+            {
+                self.log.0.is_doubted.set(true);
                 self.log.ask_for_close();
             }
             patience = (patience * 2).min(MAX_DOUBT / 4).max(self.patience);

@@ -76,11 +76,15 @@ fn with_twins(rig: &Rig, column: u8) -> Segment {
 }
 
 #[test]
-fn a_tree_over_twins_gets_into_no_catalog_by_pieces_or_by_receipts() {
+fn twins_and_too_much_junk_get_into_no_catalog_by_pieces_or_by_receipts() {
     for code in Code::ALL {
-        for column in [0, code.data() as u8 - 1, code.width() as u8 - 1] {
+        let columns = [0, code.data() as u8 - 1, code.width() as u8 - 1];
+        for column in columns.map(Some).into_iter().chain([None]) {
             let mut rig = Rig::with_code(code);
-            let mut segment = with_twins(&rig, column);
+            let (mut segment, takers) = match column {
+                Some(column) => (with_twins(&rig, column), 0),
+                None => (with_too_much_junk(&rig), code.quorum() - code.faults() - 1),
+            };
             let refusers = offer(&mut rig, &mut segment);
 
             // The liars sign twice, and also for the seats of the correct members that have refused.
@@ -98,7 +102,8 @@ fn a_tree_over_twins_gets_into_no_catalog_by_pieces_or_by_receipts() {
                 ..segment.line
             };
             let voters = voters(&mut rig, line, &Certificate(shown));
-            assert_eq!((voters.len(), refusers.len()), (0, code.width()));
+            assert!(voters.iter().all(|voter| !refusers.contains(voter)));
+            assert_eq!(voters.len(), takers);
         }
     }
 }

@@ -164,7 +164,9 @@ impl Sharer {
             first(self.changed().until(is_usable), ask).await;
 
             let log = SharedLog::new(self.session());
-            self.log.replace(Some(log.clone()));
+            if let Some(last) = self.log.replace(Some(log.clone())) {
+                log.follow(&last);
+            }
             self.trimmed_blocks.set(0);
             self.counters.borrow_mut().shared_logs += 1;
             self.changed().notify();
@@ -180,7 +182,9 @@ impl Sharer {
                 }
                 let mut backoff = manager.backoff();
                 loop {
-                    manager.ask(Petition::Retire(log.volume().log.id)).await;
+                    if manager.ask(Petition::Retire(log.volume().log.id)).await {
+                        log.note_managers_answer();
+                    }
                     backoff.pause().await;
                 }
             };
