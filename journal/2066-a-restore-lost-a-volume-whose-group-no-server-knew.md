@@ -15,4 +15,7 @@ Remembering the proof cured that, but each new group then waited for the pace of
 
 **Cost.** One round and one sync at each member, for each new volume, and once more for a volume that is still unwritten under the next manager.
 
-**What remains.** `volume create` and the library do not wait, so a restore can still lose a volume that has never been opened for writing. And if a clone that was *not* confirmed has reached its parent's servers, `resume` needs `--force`, though nothing confirmed is lost.
+**Two later fixes.** `volume create` and the library did not wait, so a restore could lose a volume that had never been written. Every creation now waits for that round.
+
+And `resume` needed `--force` if a clone that was not confirmed had reached only its parent's servers, since the recovery waited for groups that no server had.
+A recovery now sets an unknown, unwritten volume aside, and takes it as soon as its groups are shown. Its snapshot is kept meanwhile.

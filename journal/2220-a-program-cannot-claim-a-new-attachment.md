@@ -6,6 +6,6 @@
 
 **Cause.** A node claims only the attachments that its long poll has listed. The library opens a volume by another call, and keeps that answer from the poll.
 
-**Open.** An untried fix is to hand the attachment that the opening has found to the long poll.
+**Fix.** The opening hands the attachment that it has found to the long poll.
 
-**Test.** `lab/reproducers/program_without_a_watch.py`, expected to fail. With `watched` it passes.
+**Test.** `lab/reproducers/program_without_a_watch.py`.

@@ -6,13 +6,12 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 |---|---|
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | A copy that QEMU regroups after a lost connection with `werror=stop` is not guarded, nor perhaps one that LUKS or qcow2 cuts anew. | 2120 |
-| `volume create` and the library do not wait for the servers, so a restore can lose a volume that was never written. | 2066 |
 | A restore drops the groups that a growth had yet to add. | |
 | The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
 | A CSI detach in doubt loses its key if the controller restarts. | 2029 |
 | With 2f servers down, an export that is killed leaves a log that cannot be closed. | 2309 |
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
-| Seen: the manager's random histories stall with `HISTORY_SEEDS=25..26`, while they remove a server. They did so before 2062 too. | 2062 |
+| Seen: the manager's random histories stalled with `HISTORY_SEEDS=25..26` at 2fc229a3, while they removed a server. That seed now passes, but its cause was not traced. | 2062 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).

@@ -62,7 +62,7 @@ impl Node {
         let found = uplink.call(|manager| manager.find(volume))?;
         let attachment = mailbox.open(&found.attachment, found.credentials);
         let volume = Volume::new(self.handle.clone(), attachment.clone());
-        self.watch.add(uplink, &attachment)?;
+        self.watch.add(uplink, &attachment, found.attachment)?;
 
         // Of two openings, one after the other, the second must be the one that stays.
         if !on_any_io_thread() {

@@ -20,11 +20,21 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// One node's open volumes. The thread runs while there are any.
 #[derive(Clone, Default)]
-pub(crate) struct Watch(Arc<Mutex<Vec<Attachment>>>);
+pub(crate) struct Watch {
+    open: Arc<Mutex<Vec<Attachment>>>,
+    /// What openings have found since the last poll. The manager may be lost before a poll lists it.
+    found: Arc<Mutex<Vec<stonework_control::Attachment>>>,
+}
 
 impl Watch {
-    pub fn add(&self, uplink: &Uplink, attachment: &Attachment) -> io::Result<()> {
-        let mut open = lock(&self.0);
+    pub fn add(
+        &self,
+        uplink: &Uplink,
+        attachment: &Attachment,
+        found: stonework_control::Attachment,
+    ) -> io::Result<()> {
+        lock(&self.found).push(found);
+        let mut open = lock(&self.open);
         if open.is_empty() {
             let (watch, manager) = (self.clone(), uplink.client());
             let thread = thread::Builder::new().name("watcher".into());
@@ -39,7 +49,7 @@ impl Watch {
         let mut seen = 0;
         loop {
             let open = {
-                let mut open = lock(&self.0);
+                let mut open = lock(&self.open);
                 open.retain(|attachment| attachment.ended().is_none());
                 open.clone()
             };
@@ -47,6 +57,10 @@ impl Watch {
                 return;
             }
 
+            for found in std::mem::take(&mut *lock(&self.found)) {
+                manager.remember(found);
+                seen = 0;
+            }
             let serving = open.iter().map(|attachment| Serving {
                 size_bytes: attachment.size_bytes(),
                 reconnects_below_bytes: 0,
@@ -73,7 +87,7 @@ impl Watch {
 
     /// The list may be older than an attachment, so only a petition's verdict ends one that it lacks.
     fn follow(&self, listed: &Attachments) {
-        for attachment in lock(&self.0).iter() {
+        for attachment in lock(&self.open).iter() {
             match listed.list.iter().find(|it| it.id == attachment.id()) {
                 Some(listed) => attachment.follow(listed),
                 None => attachment.refresh(),

@@ -57,7 +57,7 @@ impl Tenure {
 
     /// Whether the disk with these runs was admitted for this tenure.
     fn is_of(&self, disk: &Runs) -> bool {
-        disk.ranges().iter().any(|it| it.start == self.runs.start)
+        disk.ranges().iter().any(|it| it.start == self.runs.start) || mutant!(admit_former_disk)
     }
 
     /// This tenure, cut where a lost manager has admitted the reporting disk for tenures of its own.

@@ -84,7 +84,7 @@ pub async fn relearn(session: &Session, term: Term, lost: LostMembers) -> Relear
         if !lost.contains(answer.index as Position) {
             answers.insert(answer.index);
         }
-        match is_witness {
+        match is_witness || mutant!(relearns_from_group) {
             true => witnesses += 1,
             // Its former disk may be put back.
             false => round.reject(),

@@ -5,7 +5,7 @@
 //! of a volume while one of its groups is unknown, even if the volume's log has acknowledged writes.
 //!
 //! **Rule.** The steward *introduces* a new volume: it has 2f+1 members of each group store the records.
-//! Until then the volume gets no log that takes writes, and neither a clone nor the API's volume is confirmed.
+//! Until then the volume gets no log that takes writes, and its creation is not confirmed.
 //!
 //! Nothing here is stored, so the next manager introduces a volume again if that is still unwritten.
 
@@ -19,6 +19,11 @@ use stonework_map::{Volume, VolumeId};
 use crate::quotas;
 use crate::registry::Registry;
 use crate::steward::{MAX_INTRODUCTION_TIME, StewardCommand};
+
+/// Whether the volume has no data of its own.
+pub(crate) fn is_unwritten(volume: &Volume) -> bool {
+    volume.log.quota_bytes == 0 && quotas::quota_parts(volume) == 0
+}
 
 enum Introduction {
     BegunAt(Instant),
@@ -37,9 +42,7 @@ impl Introductions {
         next: &Volume,
         now: Instant,
     ) -> bool {
-        let volume = registry.volume(next.id);
-        let is_unwritten = volume.log.quota_bytes == 0 && quotas::quota_parts(volume) == 0;
-        is_unwritten
+        is_unwritten(registry.volume(next.id))
             && next.log.quota_bytes > 0
             && self.pursue(registry, commands, next.id, now).is_some()
     }
@@ -50,18 +53,17 @@ impl Introductions {
         registry: &Registry,
         commands: &mut Vec<StewardCommand>,
         (request, response): (&AdminRequest, &Response),
-        is_for_api: bool,
         now: Instant,
     ) -> Result<bool, Refusal> {
         use AdminRequest::{CloneVolume, CreateVolume, PlaceVolume};
-        let (name, waits) = match request {
+        let name = match request {
             _ if response.as_ref().is_err_and(|it| !it.is_done_already) => return Ok(false),
-            CreateVolume(spec) | PlaceVolume(spec, _) => (&spec.name, is_for_api),
-            CloneVolume { name, .. } => (name, true),
+            CreateVolume(spec) | PlaceVolume(spec, _) => &spec.name,
+            CloneVolume { name, .. } => name,
             _ => return Ok(false),
         };
         let begun_at = self.pursue(registry, commands, registry.find_volume(name)?, now);
-        match begun_at.filter(|_| waits) {
+        match begun_at {
             Some(at) if now > at + PETITION_WAIT => {
                 let message =
                     format!("{name} is made, but too few of its servers have confirmed it");

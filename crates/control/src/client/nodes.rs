@@ -103,6 +103,14 @@ impl ManagerClient {
         self.watched.0.list = attachments;
     }
 
+    /// Has the next [watch](Self::watch) claim this attachment too, if the manager lacks it.
+    pub fn remember(&mut self, attachment: Attachment) {
+        let known = &mut self.watched.0.list;
+        if known.iter().all(|it| it.id != attachment.id) {
+            known.push(attachment);
+        }
+    }
+
     /// Shows the manager attachments that it may have forgotten. Returns those that are valid, or that it
     /// cannot judge yet.
     pub fn claim(&mut self, attachments: &[Attachment]) -> Result<Vec<AttachmentId>, Error> {

@@ -107,7 +107,6 @@ impl Manager {
                         registry,
                         &mut self.commands,
                         (&request, &response),
-                        borne.is_some(),
                         liveness.now(),
                     )?
                 {

@@ -55,13 +55,22 @@ impl Registry {
         }
     }
 
-    /// A recovery has done without this record's groups. Its servers would otherwise never agree, and so
+    /// A recovery does without this record's groups. Its servers would otherwise never agree, and so
     /// keep every pin for ever.
     pub(crate) fn note_stray(&mut self, record: Verified<Volume>) {
-        if self.is_current() && record.revision > self.known_revision(record.id) {
+        if record.revision > self.known_revision(record.id) {
             mutant!(ignores_strays => return);
             self.strays.insert(record.id, record);
         }
+    }
+
+    /// Takes out the strays whose groups are known by now.
+    pub(crate) fn take_strays_with_groups(&mut self) -> Vec<Verified<Volume>> {
+        let mut strays = std::mem::take(&mut self.strays);
+        let found = strays.extract_if(.., |_, it| self.has_groups_of(it));
+        let found = Vec::from_iter(found.map(|(_, it)| it));
+        self.strays = strays;
+        found
     }
 
     /// The newest of the volume's revisions that is no news, or 0.

@@ -52,7 +52,7 @@ impl Registry {
         self.unchecked.clone_from(&self.kept_volumes);
         self.inherited_epochs.clone_from(&self.kept_volumes);
         self.agreeing_servers.clear();
-        self.strays.clear();
+        self.strays.retain(|_, it| it.is_deleted);
     }
 
     pub(crate) fn next_group_id(&self) -> GroupId {

@@ -49,6 +49,8 @@ struct Search {
     copies: Vec<DatabaseCopy>,
     /// The byte in each volume's first block. No name is used twice.
     volumes: BTreeMap<String, u8>,
+    /// The volumes whose creations have failed, and which may exist all the same.
+    unconfirmed: Vec<String>,
     names: std::ops::RangeFrom<u32>,
     /// The servers that have not been drained.
     servers: Vec<usize>,
@@ -79,6 +81,7 @@ impl Search {
             troubles,
             copies: Vec::new(),
             volumes: BTreeMap::new(),
+            unconfirmed: Vec::new(),
             names: 0..,
             servers: (0..servers).collect(),
             groups: BTreeMap::new(),
@@ -129,8 +132,9 @@ impl Search {
 
     fn create(&mut self) {
         let name = format!("v{}", self.names.next().unwrap());
-        if self.world.create(&name, 4 * MIB).is_ok() {
-            self.volumes.insert(name, 0);
+        match self.world.create(&name, 4 * MIB) {
+            Ok(_) => _ = self.volumes.insert(name, 0),
+            Err(_) => self.unconfirmed.push(name),
         }
     }
 
@@ -349,6 +353,8 @@ impl Search {
             panic!("{listed:?}")
         };
         let is_listed = |name: &String| views.iter().any(|it| it.name == *name);
+        let made = self.unconfirmed.drain(..).filter(is_listed);
+        self.volumes.extend(made.map(|name| (name, 0)));
         if let Some(name) = in_doubt.filter(|it| !is_listed(it)) {
             self.volumes.remove(&name);
         }

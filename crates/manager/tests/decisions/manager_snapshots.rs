@@ -122,3 +122,52 @@ fn a_snapshot_with_a_first_volume_on_untold_servers_obeys_no_revoked_admin() {
 fn a_name_waits_for_its_id_on_a_snapshot() {
     start_on_the_first_of_two_copies(Provenance::Snapshot);
 }
+
+/// Two managers go on from one snapshot, and each gives the name `v` to a volume on servers that the other does
+/// not hear. The first then returns. `is_told` says whether the second has used any server that the first knows.
+fn attach_a_name_that_was_given_twice(is_told: bool) {
+    let mut world = World::new(6);
+    world.create("other", MIB).unwrap();
+    let root = world.manager.copy();
+    let create_on_new_servers = |world: &mut World| {
+        world.run(5 * SECOND);
+        (0..6).for_each(|index| world.kill(index));
+        (0..7).for_each(|_| world.add_server(&format!("rack-{}", world.servers.len())));
+        world.run(5 * SECOND);
+        world.create("v", 64 * MIB).unwrap();
+    };
+    create_on_new_servers(&mut world);
+    let older = world.manager.copy();
+
+    (6..13).for_each(|index| world.kill(index));
+    world.start_manager_on(root, Provenance::Snapshot);
+    (0..6).for_each(|index| world.start(index));
+    match is_told {
+        true => drop(world.create("v", MIB).unwrap()),
+        false => create_on_new_servers(&mut world),
+    }
+
+    (0..world.servers.len()).for_each(|index| world.kill(index));
+    world.start_manager_on(older, Provenance::Snapshot);
+    (6 * usize::from(is_told)..13).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    world.vouch_for("manager");
+    assert!(
+        world.attach(A, "v", false).is_err(),
+        "the name means the older volume"
+    );
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the name means the older volume")]
+fn a_name_that_was_given_again_on_servers_that_are_away_is_refused() {
+    attach_a_name_that_was_given_twice(true);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the name means the older volume")]
+fn a_name_that_was_given_again_on_unknown_servers_is_refused() {
+    attach_a_name_that_was_given_twice(false);
+}
