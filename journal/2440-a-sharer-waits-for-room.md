@@ -23,8 +23,8 @@ This deleted the effects, their digests and comparisons, and the five rules that
 
 **What an endless wait needed.**
 
-- A departed client's write was withdrawn only if another connection to that gateway waited. A sharer's successor is on another host, so its write now goes when its client has hung up, or its host has been silent for 16 s.
-- Each attempt has the shared log closed. So those past `wait_for_room_seconds` are made together, every 2 s.
+- A departed client's write was withdrawn only if another connection to that gateway waited. A sharer's successor is on another host, so its write now goes when its client has hung up, or its host has been silent for 16 s. Where that would not show, the gateway [hangs up](2442-a-dead-sharers-write-waited-behind-a-proxy.md).
+- Attempts past `wait_for_room_seconds` are made together, every 2 s, and [seldom have the log closed](2444-a-waiting-write-paused-the-other-sharers.md).
 - Each attempt was charged to the volume's rate limit. Now only the first is.
 - A stopping gateway gives such writes up unanswered. It forgets those that have changed nothing, so their copies are made.
 - The gateway's log names the volume every minute, and `gateway_writes_waiting_for_room` counts the writes.
@@ -35,7 +35,7 @@ This deleted the effects, their digests and comparisons, and the five rules that
 - QEMU's monitor waits for requests in flight before it stops, migrates or backs up a guest. Those commands hang until there is room.
 - A waiting write whose connection is lost gets EIO, like any that is sent again. For a clean restart, that reopens [2122](2122-a-restart-gives-a-stopped-guest-eio.md).
 
-**The ledger's format** is unchanged. A guest may stay stopped at ENOSPC through an upgrade, so the rows of effects are still read: the first change of their kind to those bytes gets EIO, within 1,024 writes.
+**The ledger's format** is unchanged. A guest may stay stopped at ENOSPC through an upgrade, so the rows of effects are still read ([2445](2445-an-upgrade-gave-new-writes-eio.md)).
 
-**Tests.** The scripts in `lab/reproducers/finds/writes`, `session_tests/sharers.rs`, and `a_change_that_got_enospc_before_an_upgrade_is_refused_once`.
-The scripts that awaited QEMU's stop now await that or the wait. Those that filled the disks through a lone sharer use an exclusive attachment.
+**Tests.** The scripts in `lab/reproducers/finds/writes`, `session_tests/sharers.rs`, and `a_change_that_got_enospc_before_an_upgrade_is_refused_until_a_guest_has_gone_on`.
+The scripts that awaited QEMU's stop now await that or the wait.

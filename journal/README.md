@@ -277,6 +277,13 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2423](2423-blank-leavers-fork-a-group.md) | Blank leavers fork a group after a restore |
 | [2440](2440-a-sharer-waits-for-room.md) | A sharer waits for room, and is not told ENOSPC |
 | [2441](2441-an-attempt-to-refute-no-cure.md) | An attempt to refute "no cure" |
+| [2442](2442-a-dead-sharers-write-waited-behind-a-proxy.md) | A dead sharer's write waited behind a proxy |
+| [2443](2443-a-killed-sharers-hang-up-was-stuck.md) | A killed sharer's hang-up was stuck behind its data |
+| [2444](2444-a-waiting-write-paused-the-other-sharers.md) | A waiting write paused the other sharers |
+| [2445](2445-an-upgrade-gave-new-writes-eio.md) | An upgrade gave new writes EIO |
+| [2446](2446-an-exclusive-volume-was-logged-as-shared.md) | An exclusive volume was logged as a shared one |
+| [2447](2447-a-cut-gave-eio-to-writes-without-effect.md) | A cut gave EIO to writes that had changed nothing |
+| [2448](2448-a-stop-without-a-manager-gave-eio.md) | A stop without a manager gave waiting writes EIO |
 | [2460](2460-a-salvage-decides-again.md) | A salvage did not decide again when servers came back |
 | [2461](2461-a-salvage-presumed-a-segment.md) | A salvage presumed that a server which was down had every segment |
 | [2462](2462-one-removal-was-consent-for-others.md) | The removal of one server counted as consent for others |

@@ -97,6 +97,7 @@ impl Entry {
 /// Bytes that a change had covered when an earlier release answered it with ENOSPC. Its guest may have stayed
 /// stopped through the upgrade, and then sends it again. This release makes no leftovers.
 struct Leftover {
+    row: usize,
     bytes: Range<u64>,
     is_trim: bool,
 }
@@ -255,9 +256,11 @@ impl LedgerFile {
                 _ => drop(entries.insert(number, entry)),
             }
         }
-        let leftovers = (leftover_bytes.chunks(ROW_BYTES).map(decode))
-            .filter(|[start, end, ..]| start < end)
-            .map(|[start, end, _, has_data]| Leftover {
+        let leftovers = (1 + MAX_ENTRIES..)
+            .zip(leftover_bytes.chunks(ROW_BYTES).map(decode))
+            .filter(|(_, [start, end, ..])| start < end)
+            .map(|(row, [start, end, _, has_data])| Leftover {
+                row,
                 bytes: start..end,
                 is_trim: has_data == 0,
             });
@@ -360,28 +363,24 @@ impl LedgerFile {
         }
     }
 
-    /// Says whether a change of these bytes meets any [`Leftover`]. It must then be refused, which uses those bytes up.
-    pub fn take_leftovers(&mut self, bytes: &Range<u64>, is_trim: bool) -> bool {
-        if self.leftovers.is_empty() {
-            return false;
-        }
-        if self.last_number - self.opened_at > MAX_WRITES_BEFORE_COPY {
-            self.leftovers.clear();
-        }
+    /// Whether a change of these bytes may be a [`Leftover`]'s copy. One of the other kind ends the leftover.
+    pub fn may_repeat_leftover(&mut self, bytes: &Range<u64>, is_trim: bool) -> bool {
+        let is_late = self.last_number - self.opened_at > MAX_WRITES_BEFORE_COPY;
+        self.end_leftovers(|it| is_late || it.is_trim != is_trim && overlap(&it.bytes, bytes));
+        self.leftovers.iter().any(|it| overlap(&it.bytes, bytes))
+    }
 
-        let met = Vec::from_iter(self.leftovers.extract_if(.., |it| {
-            it.is_trim == is_trim && it.bytes.start < bytes.end && bytes.start < it.bytes.end
-        }));
-        let rest = (met.iter())
-            .flat_map(|it| [it.bytes.start..bytes.start, bytes.end..it.bytes.end])
-            .filter(|bytes| !bytes.is_empty());
-        (self.leftovers).extend(rest.map(|bytes| Leftover { bytes, is_trim }));
+    /// A guest that runs has read these bytes, so it awaits no write to them.
+    pub fn note_read(&mut self, bytes: &Range<u64>) {
+        self.end_leftovers(|it| overlap(&it.bytes, bytes));
+    }
 
-        if let Some(file) = self.file.as_ref().filter(|_| self.leftovers.is_empty()) {
-            // Rows that stay in the file cost only needless refusals.
-            let _ = file.write_all_at(&[0; MAX_LEFTOVERS * ROW_BYTES], LEFTOVERS_OFFSET as u64);
+    fn end_leftovers(&mut self, is_over: impl Fn(&Leftover) -> bool) {
+        for Leftover { row, .. } in Vec::from_iter(self.leftovers.extract_if(.., |it| is_over(it)))
+        {
+            // A row that stays in the file costs only needless refusals.
+            let _ = self.write_row(row, Row::default());
         }
-        !met.is_empty()
     }
 
     pub fn close(&mut self) -> io::Result<()> {
@@ -400,6 +399,10 @@ impl LedgerFile {
         let offset = (row * ROW_BYTES) as u64;
         (self.file()?).write_all_at(encode(values).as_flattened(), offset)
     }
+}
+
+pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
 }
 
 fn encode(row: Row) -> [[u8; 8]; 4] {
@@ -472,16 +475,26 @@ mod tests {
     }
 
     #[test]
-    fn a_change_that_got_enospc_before_an_upgrade_is_refused_once() {
+    fn a_change_that_got_enospc_before_an_upgrade_is_refused_until_a_guest_has_gone_on() {
         let file = released_file();
         let open = || LedgerFile::open(file.path(), 1).unwrap();
         drop(open());
 
-        let mut ledger = open();
-        assert!(!ledger.take_leftovers(&(2..9), false));
-        assert!(ledger.take_leftovers(&(0..9), false) && !ledger.take_leftovers(&(0..9), false));
-        assert!(ledger.take_leftovers(&(0..9), true));
-        drop(ledger);
+        let mut guest =
+            crate::resends::ResendGuard::new(Ledger::open(file.path(), 1).unwrap(), false, false);
+        let (offset, data) = (0, vec![7; 3].into());
+        let (write, trim) = (
+            Request::Write { offset, data },
+            Request::Trim { offset, length: 2 },
+        );
+        let verdicts = [&write, &write, &trim, &write].map(|request| {
+            let verdict = guest.admit(1, &request.bytes(), request, &mut None);
+            guest.handle_reply(1);
+            matches!(verdict, std::task::Poll::Ready(Ok(())))
+        });
+        assert_eq!(verdicts, [false, false, true, true]);
+        guest.handle_read(&(4..9));
+        drop(guest);
         assert!(open().leftovers.is_empty());
     }
 }

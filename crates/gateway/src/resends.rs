@@ -34,7 +34,7 @@ use std::time::{Duration, Instant};
 
 use stonework_client::Request;
 
-use crate::ledger::{Fingerprint, Ledger, Receipt};
+use crate::ledger::{Fingerprint, Ledger, Receipt, overlap};
 use crate::socket::{Delivery, Socket};
 
 /// Some clients never use a cookie again. Such a client is taken to have a reply once this many later
@@ -169,7 +169,8 @@ impl ResendGuard {
         for &earlier in &missing {
             ledger.note_receipt(earlier, Receipt::Settled);
         }
-        let is_leftover = ledger.take_leftovers(bytes, matches!(request, Request::Trim { .. }));
+        let is_leftover =
+            ledger.may_repeat_leftover(bytes, matches!(request, Request::Trim { .. }));
         drop(ledger);
         self.unanswered.push_back(UnconfirmedWrite {
             cookie,
@@ -202,6 +203,10 @@ impl ResendGuard {
 
     pub fn handle_read(&mut self, bytes: &Range<u64>) {
         self.end_refusals(|it| overlap(&it.bytes, bytes));
+        // A tool that only looks at the volume says nothing of its guest.
+        if self.answers > 0 {
+            self.ledger.lock().note_read(bytes);
+        }
     }
 
     fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
@@ -357,10 +362,6 @@ impl ResendGuard {
             ledger.note_loss(number);
         }
     }
-}
-
-fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
-    a.start < b.end && b.start < a.end
 }
 
 fn take(writes: &mut VecDeque<UnconfirmedWrite>, cookie: u64) -> Option<UnconfirmedWrite> {

@@ -37,12 +37,17 @@ const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A sharer's write goes on waiting when that time is over. At ENOSPC, QEMU would stop its guest and later
 /// repeat the guest's whole write, which would undo what other sharers have written over its first blocks.
-/// Nothing marks those copies, since QEMU cuts and merges requests anew. Each attempt has the shared log
-/// closed, which pauses all sharers, so such writes are tried again together, and less often.
+/// Nothing marks those copies, since QEMU cuts and merges requests anew. Such writes are tried again
+/// together, and less often.
 const OVERDUE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How often the log names the volumes that have such writes.
 const OVERDUE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Some room shows only in a close of the shared log, which pauses all sharers. So an attempt that forces one
+/// is followed by a rest of this many times its length, up to a limit, in which attempts only ask the manager.
+const REST_PER_CLOSE: u32 = 5;
+const MAX_REST: Duration = Duration::from_secs(60);
 
 /// The manager gets `wait_for_room`, but within these bounds, to find room for a write whose client has gone.
 const MIN_ROOM_PATIENCE: Duration = Duration::from_secs(1);
@@ -53,6 +58,8 @@ struct InFlightRequest {
     session: Token,
     ticket: RequestTicket,
     start: RequestStart,
+    /// When its attempt began, if it is overdue and may force a close.
+    forced_at: Option<Instant>,
 }
 
 struct SessionEntry {
@@ -82,6 +89,8 @@ pub(crate) struct Worker {
     /// The same for the writes that have waited for longer than `wait_for_room`.
     retry_overdue_at: Instant,
     warn_of_overdue_at: Instant,
+    /// Until then, those force no close.
+    rest_until: Instant,
     /// The new requests of this turn: the reads, and all others. Both are empty between turns.
     new_reads: Vec<InFlightRequest>,
     new_others: Vec<InFlightRequest>,
@@ -113,6 +122,7 @@ impl Worker {
             review_at: Instant::now(),
             retry_overdue_at: Instant::now(),
             warn_of_overdue_at: Instant::now(),
+            rest_until: Instant::now(),
             new_reads: Vec::new(),
             new_others: Vec::new(),
             active: Vec::new(),
@@ -209,13 +219,17 @@ impl Worker {
 
     fn retry_writes(&mut self, now: Instant) {
         let mut overdue = BTreeSet::new();
-        for write in std::mem::take(&mut self.waiting_for_room) {
-            if self.is_unwanted(&write) {
+        for mut write in std::mem::take(&mut self.waiting_for_room) {
+            if self.is_unwanted(&write, now) {
                 self.finish(write, Err(Error::Full), now);
-            } else if !self.is_overdue(&write, now) {
+            } else if !self.is_overdue(&write, now)
+                || !self.sessions[&write.session].session.is_sharer()
+            {
                 self.start([write]);
             } else if self.retry_overdue_at <= now {
                 overdue.insert(write.session);
+                write.forced_at = (self.rest_until <= now).then_some(now);
+                write.ticket.progress.set_patient(write.forced_at.is_none());
                 self.start([write]);
             } else {
                 self.waiting_for_room.push(write);
@@ -240,8 +254,10 @@ impl Worker {
         }
     }
 
-    fn is_unwanted(&self, write: &InFlightRequest) -> bool {
-        (self.sessions[&write.session].session).gives_up(&write.ticket)
+    fn is_unwanted(&self, write: &InFlightRequest, now: Instant) -> bool {
+        let waited =
+            (write.start.refused_at).map_or(Duration::ZERO, |_| now - write.start.started_at);
+        (self.sessions[&write.session].session).gives_up(&write.ticket, waited)
     }
 
     fn is_overdue(&self, write: &InFlightRequest, now: Instant) -> bool {
@@ -253,8 +269,11 @@ impl Worker {
     fn withdraw_unwanted_writes(&mut self, now: Instant) {
         let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
         for write in self.in_flight_requests.values() {
-            if write.start.started_at + patience <= now {
-                write.ticket.progress.withdraw(|| self.is_unwanted(write));
+            if write.start.refused_at.is_some() || write.start.started_at + patience <= now {
+                write
+                    .ticket
+                    .progress
+                    .withdraw(|| self.is_unwanted(write, now));
             }
         }
     }
@@ -343,6 +362,7 @@ impl Worker {
                     session: token,
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
+                    forced_at: None,
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -392,9 +412,13 @@ impl Worker {
     ) {
         if matches!(result, Err(Error::Full)) {
             in_flight.start.refused_at.get_or_insert(now);
+            if let Some(forced_at) = in_flight.forced_at.take() {
+                let rest = (REST_PER_CLOSE * (now - forced_at)).min(MAX_REST);
+                self.rest_until = self.rest_until.max(now + rest);
+            }
             let is_sharer = self.sessions[&in_flight.session].session.is_sharer();
             if (is_sharer || !self.is_overdue(&in_flight, now))
-                && !self.is_unwanted(&in_flight)
+                && !self.is_unwanted(&in_flight, now)
                 && !in_flight.ticket.progress.is_in_doubt()
             {
                 return self.waiting_for_room.push(in_flight);

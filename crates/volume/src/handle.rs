@@ -556,9 +556,9 @@ impl State {
         data: Option<Bytes>,
         progress: Progress,
     ) -> Result<Reply, Error> {
-        let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), false);
+        let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), progress.is_patient());
         while let Some((Range { start, end }, data)) = left.pop_front() {
-            match self.way().await {
+            match progress.between_effects(self.way()).await? {
                 Way::Sole(holder) => {
                     let (offset, length) = (start, end - start);
                     let write = data.map(|data| Request::Write { offset, data });

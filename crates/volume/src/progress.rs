@@ -21,7 +21,8 @@ pub struct Progress(Rc<RefCell<State>>);
 struct State {
     done: Tops<()>,
     is_in_doubt: bool,
-    was_tried: bool,
+    attempts: u64,
+    is_patient: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
 }
@@ -29,7 +30,21 @@ struct State {
 impl Progress {
     /// Notes that an attempt begins, and says whether it is the first.
     pub fn begin_attempt(&self) -> bool {
-        !std::mem::replace(&mut self.0.borrow_mut().was_tried, true)
+        self.0.borrow_mut().attempts += 1;
+        !self.was_refused()
+    }
+
+    fn was_refused(&self) -> bool {
+        self.0.borrow().attempts > 1
+    }
+
+    /// A patient attempt has a shared log closed only once the manager has given more room.
+    pub fn set_patient(&self, is_patient: bool) {
+        self.0.borrow_mut().is_patient = is_patient;
+    }
+
+    pub(crate) fn is_patient(&self) -> bool {
+        self.0.borrow().is_patient
     }
 
     /// Whether further bytes may have taken effect, so that the request must not be tried again.
@@ -59,6 +74,17 @@ impl Progress {
     pub fn withdraw(&self, is_unwanted: impl FnOnce() -> bool) {
         let waiting = &mut self.0.borrow_mut().waiting;
         waiting.take_if(|it| !it.is_canceled() && is_unwanted());
+    }
+
+    /// Waits for something that changes no byte. Only a request that has been refused before is withdrawn here.
+    pub(crate) async fn between_effects<T>(
+        &self,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        match self.was_refused() {
+            true => self.unless_withdrawn(wait).await,
+            false => Ok(wait.await),
+        }
     }
 
     /// Waits for news about room.

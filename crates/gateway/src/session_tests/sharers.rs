@@ -115,13 +115,37 @@ fn a_session_that_winds_down_does_not_block_a_client_that_sends_before_it_reads(
 }
 
 #[test]
-fn a_sharer_whose_write_cannot_wait_for_room_is_hung_up_on_and_its_copy_is_refused() {
-    let gateway = gateway(Path::Direct);
-    let mut guest = gateway.connect();
-    let write = guest.write(0);
-    guest.finish(write, Err(Error::Full));
-    guest.assert_hung_up_on();
-    assert!(gateway.connect().write(0).is_empty(), "{TWICE}");
+fn a_sharer_whose_death_would_not_show_must_send_its_waiting_write_again() {
+    let hour = Duration::from_secs(3600);
+    for (path, is_held_up) in [
+        (Path::Proxied, false),
+        (Path::Direct, true),
+        (Path::Direct, false),
+    ] {
+        let gateway = gateway(path);
+        let mut guest = gateway.connect_by_tcp(1 << 16);
+        let write = guest.write(0);
+        if is_held_up {
+            gateway.export.account.adjust_writes(0, MAX_WRITES);
+            assert!(guest.write(4096).is_empty());
+        }
+        assert!(!guest.session.gives_up(&write[0].ticket, Duration::ZERO));
+        let gives_up = guest.session.gives_up(&write[0].ticket, hour);
+        assert_eq!(gives_up, path == Path::Proxied || is_held_up);
+    }
+}
+
+#[test]
+fn a_sharer_whose_write_cannot_wait_is_hung_up_on_and_its_copy_is_refused_if_it_had_begun() {
+    for done_bytes in [0, 512] {
+        let gateway = gateway(Path::Direct);
+        let mut guest = gateway.connect();
+        let write = guest.write(0);
+        write[0].ticket.progress.note(0..done_bytes, []);
+        guest.finish(write, Err(Error::Full));
+        guest.assert_hung_up_on();
+        assert_eq!(gateway.connect().write(0).is_empty(), done_bytes > 0);
+    }
 }
 
 #[test]
@@ -134,7 +158,7 @@ fn a_write_that_waited_for_room_at_a_clean_stop_is_made_later_unless_it_had_begu
         write[0].ticket.progress.note(0..done_bytes, []);
 
         guest.session.wind_down();
-        assert!(guest.session.gives_up(&write[0].ticket));
+        assert!(guest.session.gives_up(&write[0].ticket, Duration::ZERO));
         guest.finish(write, Err(Error::Full));
         guest.assert_hung_up_on();
         assert_eq!(send(&mut gateway.connect()).is_empty(), done_bytes > 0);

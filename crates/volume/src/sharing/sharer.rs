@@ -266,7 +266,10 @@ impl Sharer {
         }
 
         let first_round = join(log.next_time(), self.finds_room(log, &change));
-        let Some((time, finds_room)) = self.while_open(log, first_round).await else {
+        let Some((time, finds_room)) = progress
+            .between_effects(self.while_open(log, first_round))
+            .await?
+        else {
             return Ok(vec![change]);
         };
         match finds_room? {
@@ -276,7 +279,7 @@ impl Sharer {
                 if std::mem::replace(has_retired, true) && may_fail {
                     self.await_spare_space(log, progress).await?;
                 }
-                self.retire(log).await;
+                progress.between_effects(self.retire(log)).await?;
                 return Ok(vec![change]);
             }
         }

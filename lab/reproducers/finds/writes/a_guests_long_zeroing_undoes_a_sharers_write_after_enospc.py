@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A guest zeroes 64 MiB in one request, as `blkdiscard -z` does. QEMU sends two of 32 MiB, and would repeat both after the second's ENOSPC.
 
-Another sharer reads zeros in the first block, and writes Y there. The guest is continued, and Y must stay (P78).
+Another sharer reads zeros in the first block, and writes Y there. Room is made, the guest goes on, and Y must stay (P78).
 There is no fault. In the control, the guest zeroes only the first 32 MiB, which have room.
 """
 
@@ -29,8 +29,8 @@ def case() -> str | None:
         assert other.read(0, 4096) == bytes(4096)
         assert other.write(0, Y) == 0
 
-        guest.ask("cont")
-        c.wait(lambda: guest.is_at_rest() or waits_for_room(c), 120)
+        assert other.trim(64 * M, 960 * M) == 0
+        assert not any(guest.carry_on(c)), "the guest has got an error"
         return "zeros took effect twice, over an acknowledged write" if other.read(0, 4096) != Y else None
 
 

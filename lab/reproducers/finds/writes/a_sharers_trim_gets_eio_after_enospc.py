@@ -25,7 +25,9 @@ def case() -> str | None:
             if not IS_CONTROL:
                 flush(guest)
             outcomes.append(guest.trim(0, 64 * M))
-        return f"three trims on full disks have ended with {outcomes}" if any(outcomes) else None
+        c.sh("volume", "delete", "hog", "--force")
+        outcomes.append(guest.reply()[0])
+        return f"three trims on full disks, and the write, have ended with {outcomes}" if any(outcomes) else None
 
 
 main(case)

@@ -2,6 +2,7 @@
 
 import errno
 import json
+import os
 import socket
 import struct
 import subprocess
@@ -22,6 +23,12 @@ def main(case: Callable[[], str | None]) -> None:
         wrong = case()
     print(f"DEFECT: {wrong}" if wrong else "ok: the promise holds", flush=True)
     sys.exit(1 if wrong else 0)
+
+
+def require_previous_release() -> None:
+    if "PREVIOUS" not in os.environ:
+        print("$PREVIOUS does not name the directory of the programs of 0.2.0")
+        sys.exit(77)
 
 
 def small_cluster() -> Cluster:
