@@ -4,8 +4,10 @@
 
 **How it showed.** Four of a log's six servers were lost. `volume delete` stayed pending, and `volume salvage` no longer knew the name (P37).
 
-**Cause.** The deletion's proposal needs three members of the log, and the salvage finds volumes by the name that the deletion has taken away.
+**Cause.** The deletion's proposal needs three members of the log, and the salvage found volumes by the name that the deletion had taken away.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** The salvage also finds a volume that awaits its deletion. No other can have that name meanwhile.
 
-**Test.** `lab/reproducers/finds/operator/a_volume_that_is_deleted_without_its_log_never_frees_its_name.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `lab/reproducers/finds/operator/a_volume_that_is_deleted_without_its_log_never_frees_its_name.py`.

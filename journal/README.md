@@ -304,7 +304,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2511](2511-a-clones-trim-of-holes-gets-enospc.md) | A clone's trim of holes gets ENOSPC |
 | [2512](2512-no-server-can-be-drained-or-removed.md) | No server can be drained or removed |
 | [2513](2513-new-volumes-hang-in-a-repaired-cluster.md) | New volumes hang in a repaired cluster |
-| [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
 | [2516](2516-a-servers-removal-never-ends.md) | A server's removal never ends |
 | [2517](2517-a-detached-volume-is-unreadable-after-a-power-cut.md) | A detached volume is unreadable after a power cut |
 | [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md) | A detached volume is unreadable after a reader has left |
@@ -314,3 +313,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2522](2522-a-shared-volume-hangs-for-good.md) | A shared volume hangs for good |
 | [2523](2523-a-volume-never-opens-while-a-snapshot-waits.md) | A volume never opens while a snapshot waits |
 | [2524](2524-volumes-never-open-after-their-gateways-crash.md) | Volumes never open after their gateway's crash |
+| [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
+| [2515](2515-a-lost-volume-can-never-be-deleted.md) | A lost volume can never be deleted |

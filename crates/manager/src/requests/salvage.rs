@@ -19,7 +19,9 @@ pub(crate) fn salvage(
     force: bool,
 ) -> Result<VolumeId, Refusal> {
     // A restored manager cannot relearn the volume from such a log either, so this does not wait for that.
-    let id = registry.find_volume(name)?;
+    // A deletion needs the log too, and has taken the name away.
+    let doomed = (registry.last_deleted(name)).filter(|id| registry.volumes[id].awaits_deletion());
+    let id = doomed.map_or_else(|| registry.find_volume(name), Ok)?;
     registry.check_name_is_confirmed(id)?;
     if liveness.expects_servers(registry) {
         let message = "the manager has just started, and servers may be on their way back";
