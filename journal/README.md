@@ -271,6 +271,11 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2396](2396-a-claim-whose-gateway-dies-in-mkfs-never-mounts-elsewhere.md) | A claim whose gateway dies in mkfs never mounts elsewhere |
 | [2397](2397-a-detached-pod-hangs-while-its-gateway-is-paused.md) | A detached pod hangs while its gateway is paused |
 | [2400](2400-a-search-of-lost-managers.md) | A search of lost managers |
+| [2401](2401-a-slow-clock-let-blank-disks-vote.md) | A slow clock let blank disks vote after a restore |
+| [2402](2402-an-idle-volume-never-opened-after-its-disks-were-put-back.md) | An idle volume never opened after its disks were put back |
+| [2403](2403-a-restore-destroyed-a-snapshot-whose-deletion-had-failed.md) | A restore destroyed a snapshot whose deletion had failed |
+| [2404](2404-a-restore-silenced-disks-that-were-away-during-its-back-up.md) | A restore silenced disks that were away during its back-up |
+| [2405](2405-one-server-refuses-a-restored-manager.md) | One server refuses a restored manager |
 | [2420](2420-revoke-was-confirmed-while-a-grant-was-valid.md) | `revoke` was confirmed while the node's grant was valid |
 | [2421](2421-no-segment-is-stored-under-a-grant-to-read.md) | No segment is stored under a grant to read |
 | [2422](2422-a-snapshot-obeys-a-revoked-admin.md) | A manager on a snapshot obeys a revoked admin |

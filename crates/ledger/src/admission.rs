@@ -112,7 +112,13 @@ impl Standing {
             self.start = Start(self.latest(term).0 + 1);
             self.incarnation = report.incarnation;
             let known = std::mem::take(&mut self.tenures).into_iter();
+            let known_count = known.len();
             self.tenures = known.flat_map(|it| it.split_for(report)).collect();
+            if self.tenures.len() > known_count {
+                // The lost manager has judged which of its earlier runs the disk keeps.
+                (self.tenures.iter_mut())
+                    .for_each(|it| it.is_present = it.is_of(&report.sound_runs));
+            }
             let is_last = (self.tenures.last()).is_some_and(|it| it.is_of(&report.sound_runs));
             if !is_last || report.position < self.position() || report.position == 0 {
                 self.change_disk(report);

@@ -303,14 +303,19 @@ impl LogPlacer<'_> {
     /// Whether a commit with a new log would go through now. A holder stops reading while it tries, so it
     /// must not be told to unless that is so.
     pub(crate) fn can_be_replaced(&self, volume: &Volume) -> bool {
-        let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
+        // A blank disk that waits for admission may yet give way to the true one, which is no witness of its logs.
+        let is_ready = |&server: &ServerId| {
+            self.liveness
+                .get(server)
+                .is_some_and(|it| it.is_admitted() || it.is_up() && !volume.is_idle())
+        };
         let code = volume.code.log();
         self.can_be_left(volume)
             && (volume.is_idle() || self.can_commit(volume))
             && self
                 .choose(volume, !volume.is_idle())
                 .into_iter()
-                .filter(is_up)
+                .filter(is_ready)
                 .count()
                 >= code.quorum()
     }

@@ -6,8 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use stonework_map::{Code, ServerId, Term};
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{Code, Group, ServerId, Term};
 
+use crate::liveness::Liveness;
 use crate::registry::{MAX_TERM, Registry, log_members, members};
 
 /// The terms that servers have promised, if they were above the manager's.
@@ -40,4 +42,25 @@ impl Promises {
         terms.sort_unstable();
         terms.into_iter().nth_back(code.faults())
     }
+}
+
+/// Keeps a blank disk out of a recovery until f+1 members of a group have named their terms. A run that is
+/// admitted in too low a term seems older than the lost manager's logs, and would speak for them.
+pub(crate) fn check_term_is_known(
+    registry: &Registry,
+    liveness: &Liveness,
+    server: ServerId,
+) -> Result<(), Refusal> {
+    let mut groups = Vec::from_iter(registry.shards_of(server));
+    if groups.is_empty() {
+        groups.extend(registry.all_groups());
+    }
+    let has_told =
+        |it: &&Group| members(it).filter(|&it| liveness[it].is_up()).count() > it.code.faults();
+    if registry.is_current() || groups.is_empty() || groups.iter().any(has_told) {
+        return Ok(());
+    }
+    let message =
+        "the manager is recovering, and must hear from other servers before one with an empty disk";
+    Err(Refusal::new(RefusalKind::Unavailable, message).hint("check that the disk is mounted"))
 }

@@ -7,6 +7,7 @@ use stonework_map::{MemberReport, PublicKey, ServerId};
 use super::{Held, Manager};
 use crate::heartbeats::{self};
 use crate::long_polls::Link;
+use crate::promises;
 use crate::registry::{Capacity, Principal, RecordRef};
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
@@ -31,6 +32,9 @@ impl Manager {
         let promised = report.member.promised;
         (self.recovery).handle_promise(&mut self.registry, &mut self.records, server, promised);
         self.dispatch_events();
+        if report.member.position == 0 {
+            promises::check_term_is_known(&self.registry, &self.liveness, server)?;
+        }
         self.check_run_is_alive(link, server, &report.member)?;
         let responded_at = self.heartbeats.responded_at(server, link);
         let has_come_up = !self.liveness[server].is_up();

@@ -173,7 +173,7 @@ impl Registry {
             old.note_grants(&record);
             entry.ended_attachments = old.ended_attachments;
         }
-        if old.is_none() && !record.is_deleted {
+        if old.is_none() && !record.is_deleted && self.predates_checked_term(id) {
             // No term of this state has checked that volume's log.
             self.state.meta.checked_term = Default::default();
         }

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use stonework_map::{GroupId, ServerId, Term};
+use stonework_map::{GroupId, ServerId, Term, VolumeId};
 
 use super::Registry;
 
@@ -53,6 +53,11 @@ impl Registry {
         self.inherited_epochs.clone_from(&self.kept_volumes);
         self.agreeing_servers.clear();
         self.strays.retain(|_, it| it.is_deleted);
+    }
+
+    /// Whether the volume may have been made before the last term that has checked every log.
+    pub(super) fn predates_checked_term(&self, id: VolumeId) -> bool {
+        id.0 < self.meta.checked_term.0 * NUMBERS_PER_TERM
     }
 
     pub(crate) fn next_group_id(&self) -> GroupId {
