@@ -320,3 +320,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2524](2524-volumes-never-open-after-their-gateways-crash.md) | Volumes never open after their gateway's crash |
 | [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
 | [2515](2515-a-lost-volume-can-never-be-deleted.md) | A lost volume can never be deleted |
+| [2525](2525-a-restarted-gateway-takes-back-another-tenants-volume.md) | A restarted gateway takes back another tenant's volume |
+| [2526](2526-a-removed-tenants-token-works-on-a-snapshot.md) | A removed tenant's token works on a snapshot |
+| [2527](2527-a-revoked-api-token-works-again.md) | A revoked API token works again |
+| [2528](2528-a-manager-misses-a-copy-after-a-start-on-a-full-xfs.md) | A manager misses a copy after a start on a full XFS |

@@ -102,6 +102,9 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
         tenant: name.into(),
     };
     let tokens = registry.remove_api_tokens(|_, it| it.view.scope == scope);
+    if tokens > 0 {
+        registry.note_ended_right(&format!("the API tokens of {name}"));
+    }
     registry.remove_tenant(name);
     audit!(INFO, tenant = name, tokens, "removed a tenant");
     Ok(())

@@ -310,7 +310,8 @@ pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<
 
     // The tenant knows the addresses of the attachments, and could go on using the volume.
     let nodes = names::list(registry.all_attached(id).map(|(_, it)| it.node.as_str()));
-    if tenant_of(old).is_some() && tenant_of(old) != tenant_of(&new) && !nodes.is_empty() {
+    let leaves_tenant = tenant_of(old).is_some() && tenant_of(old) != tenant_of(&new);
+    if leaves_tenant && !nodes.is_empty() {
         let message = format!("{old} cannot leave its tenant while it is attached to {nodes}");
         return Err(
             Refusal::new(RefusalKind::InUse, message).hint("detach it and its snapshots first")
@@ -324,6 +325,9 @@ pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<
         volume_id = id.0,
         "renamed a volume"
     );
+    if leaves_tenant {
+        registry.end_unknown_attachments(id);
+    }
     registry.rename_volume(id, new);
     Ok(id)
 }

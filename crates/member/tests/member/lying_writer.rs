@@ -104,6 +104,7 @@ fn twins_and_too_much_junk_get_into_no_catalog_by_pieces_or_by_receipts() {
             let voters = voters(&mut rig, line, &Certificate(shown));
             assert!(voters.iter().all(|voter| !refusers.contains(voter)));
             assert_eq!(voters.len(), takers);
+            assert!(column.is_none() || refusers.len() == code.width());
         }
     }
 }

@@ -1,0 +1,44 @@
+"""A token that has ended stays ended on a snapshot of the manager's disk, with all servers up (P166, P127, MANAGER).
+
+The manager's disk is snapshotted. A tenant is removed, which ends its token. The disk is rolled back.
+With `revoke`, the token is ended by `api-token revoke` while the servers are stopped, which must fail or hold.
+With `--control`, it is ended by `api-token revoke` while they run.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+from api_kit import ApiCluster
+from outcome import playing
+from rig import M, say, verdict
+
+CONTROL = bool({"control", "--control"} & set(sys.argv))
+SERVERS = [f"s{index}" for index in range(6)]
+
+with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
+    c.must("POST", "/volumes", {"name": "k8s:v", "size_bytes": 8 * M})
+    c.must("DELETE", "/volumes/k8s:v")
+    c.sh("volume", "create", "other", "--size", "8M")
+    c.sh("status", "--wait-ok", 60)
+    time.sleep(3)
+    c.pause("manager")
+    snapshot = {it: it.read_bytes() for it in Path(c.d, "mgr").rglob("*") if it.is_file()}
+    c.resume("manager")
+
+    stopped = SERVERS if "revoke" in sys.argv and not CONTROL else []
+    for name in stopped:
+        c.kill(name)
+    say(c.sh("api-token", "revoke", "controller") if CONTROL or stopped else c.sh("tenant", "remove", "k8s"))
+    assert c.api("GET", "/volumes")[0] == 401
+    time.sleep(3)
+
+    c.kill("manager")
+    for path, data in snapshot.items():
+        path.write_bytes(data)
+    for name in ["manager", *stopped]:
+        c.start(name)
+    time.sleep(6)
+    status, answer = c.api("POST", "/volumes", {"name": "k8s:thief", "size_bytes": 8 * M})
+    say(status, str(answer)[:150])
+    verdict(status < 300, "a token that had ended has created a volume, with all servers up")
