@@ -324,3 +324,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2526](2526-a-removed-tenants-token-works-on-a-snapshot.md) | A removed tenant's token works on a snapshot |
 | [2527](2527-a-revoked-api-token-works-again.md) | A revoked API token works again |
 | [2528](2528-a-manager-misses-a-copy-after-a-start-on-a-full-xfs.md) | A manager misses a copy after a start on a full XFS |
+| [2529](2529-a-revoked-token-that-the-api-made-is-obeyed-on-a-snapshot.md) | A revoked token that the API made is obeyed on a snapshot |
+| [2530](2530-a-repeated-csi-clone-gets-already-exists.md) | A repeated CSI clone gets `ALREADY_EXISTS` |
+| [2531](2531-revoke-is-done-already-and-the-hosts-key-works.md) | `revoke` is done already, and the host's key works |

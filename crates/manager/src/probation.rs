@@ -21,6 +21,8 @@ use crate::registry::{Registry, members};
 #[derive(Default)]
 pub(crate) struct Probation {
     admins: BTreeSet<PublicKey>,
+    /// This concerns the API tokens that rest on no admin's key.
+    doubts_tokens: bool,
     /// The members of each group at the start, and how many must report. Later groups prove nothing.
     witnesses: Vec<(Vec<ServerId>, usize)>,
 }
@@ -44,6 +46,7 @@ impl Probation {
         let admins = registry.admins().filter(|&it| it != registry.meta.manager);
         Self {
             admins: admins.collect(),
+            doubts_tokens: true,
             witnesses,
         }
     }
@@ -65,21 +68,22 @@ impl Probation {
     }
 
     pub(crate) fn check(&self, admin: &PublicKey) -> Result<(), Refusal> {
-        if !self.admins.contains(admin) {
-            return Ok(());
-        }
-        let message = "too few servers have reported since the manager's start to tell whether its state is the newest";
-        Err(Refusal::new(RefusalKind::Unavailable, message)
-            .hint("start the servers, or run `stonework manager resume --manager-key FILE`"))
+        refuse_if(self.admins.contains(admin))
+    }
+
+    pub(crate) fn check_token(&self, rests_on: &[PublicKey]) -> Result<(), Refusal> {
+        refuse_if(rests_on.is_empty() && self.doubts_tokens)?;
+        rests_on.iter().try_for_each(|it| self.check(it))
     }
 
     pub(crate) fn vouch_for(&mut self, admin: &PublicKey) {
         self.admins.remove(admin);
+        self.doubts_tokens = false;
     }
 
     /// Returns whether the probation has just ended. A recovery has stricter doubts of its own.
     pub(crate) fn review(&mut self, registry: &Registry, liveness: &Liveness) -> bool {
-        if self.admins.is_empty() {
+        if self.admins.is_empty() && !self.doubts_tokens {
             return false;
         }
         // Only an admin who is beyond doubt can have removed a server.
@@ -92,4 +96,13 @@ impl Probation {
         }
         is_over
     }
+}
+
+fn refuse_if(is_on_probation: bool) -> Result<(), Refusal> {
+    if !is_on_probation {
+        return Ok(());
+    }
+    let message = "too few servers have reported since the manager's start to tell whether its state is the newest";
+    Err(Refusal::new(RefusalKind::Unavailable, message)
+        .hint("start the servers, or run `stonework manager resume --manager-key FILE`"))
 }

@@ -177,8 +177,7 @@ impl Manager {
             Request::Admin(_) | Request::Once(..) => Some(key),
             Request::Bearer(bearer) => {
                 let token = self.registry.api_tokens.get(&bearer.secret.hash());
-                let mut keys = token.into_iter().flat_map(|it| &it.rests_on);
-                return keys.try_for_each(|it| self.probation.check(it));
+                return token.map_or(Ok(()), |it| self.probation.check_token(&it.rests_on));
             }
             Request::Join { name, secret } => {
                 let token = self.registry.tokens.get(name);
