@@ -4,6 +4,7 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
+| A liar and a late member may hide a dead sharer's entry from block status and large reads, whose answers do not enclose it. A liar may replay signed entries of older logs. | 2302 |
 | Seen with a change that was taken back: three disks that were put back never finished rebuilding. That may be a bug which other timing shows too. | 2402 |
 | With a slow clock, blank disks that report first may still vote if the manager is on a copy or a snapshot, or if a liar hides the term. | 2401 |
 | A failed `snap rm` may take effect after a rollback of the manager and the restore of an older back-up. Seen once: so did a failed `delete` that 0.2.0's restore had left on a server. | 2403 |
@@ -17,6 +18,8 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stalled with `HISTORY_SEEDS=25..26` at 2fc229a3, while they removed a server. That seed now passes, but its cause was not traced. | 2062 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
+| A sharer's waiting write that is served in parts gets EIO for its copy, even if it had changed nothing. | 2442 |
+| `strict.py`'s story `round_trips` reports P14 as broken, since it takes each close for two generations, and some take three. | |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).
 Five bugs of the first engine have still not been tried on the second (entry 1685).
