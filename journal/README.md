@@ -327,3 +327,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2529](2529-a-revoked-token-that-the-api-made-is-obeyed-on-a-snapshot.md) | A revoked token that the API made is obeyed on a snapshot |
 | [2530](2530-a-repeated-csi-clone-gets-already-exists.md) | A repeated CSI clone gets `ALREADY_EXISTS` |
 | [2531](2531-revoke-is-done-already-and-the-hosts-key-works.md) | `revoke` is done already, and the host's key works |
+| [2532](2532-an-ended-join-token-admits-an-admin.md) | An ended join token admits an admin |
+| [2533](2533-the-removal-of-an-images-server-never-ends.md) | The removal of an image's server never ends |
+| [2534](2534-the-manager-does-not-start-and-needs-its-back-up.md) | The manager does not start, and needs its back-up |

@@ -471,7 +471,8 @@ fn a_deposed_holder_does_not_repeat_a_write_after_sharers() {
 
         let [first, second] = story.writers();
         story.read(first, 0);
-        story.write(first, 0);
+        let write = story.write(first, 0);
+        story.must_succeed(write);
         story.world.detach(first);
         story.detach(second);
 
