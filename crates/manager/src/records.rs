@@ -408,7 +408,8 @@ impl Records {
         work.queue.extend(work.parked.drain(..));
         self.due.insert(id);
 
-        let old = parts.registry.volumes[&id].record.clone();
+        let entry = &parts.registry.volumes[&id];
+        let (old, was_exposed) = (entry.record.clone(), entry.is_exposed());
         if old.revision + 1 != revision {
             // A recovery has found a later record meanwhile.
             return;
@@ -425,7 +426,7 @@ impl Records {
         parts
             .quotas
             .handle_record(registry, &old, new, parts.liveness.now());
-        if old.log.id != new.log.id {
+        if was_exposed && old.log.id != new.log.id {
             parts.liveness.require(new);
         }
         if !new.is_shared() {

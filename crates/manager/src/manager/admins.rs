@@ -197,7 +197,9 @@ impl Manager {
                     self.views().select(&selection, after, limit),
                 ));
             }
-            SelectHealth(selection) => return Ok(Reply::Health(self.health().select(&selection))),
+            SelectHealth(selection) => {
+                return Ok(Reply::Health(self.health(false).select(&selection)));
+            }
             Tenancy(request) => {
                 return tenancy::apply(registry, admin, request, self.wall_clock.as_secs());
             }
@@ -325,6 +327,10 @@ impl Manager {
     }
 
     fn status(&mut self, check: u64) -> Reply {
+        // No check is stored, so one that an earlier manager has begun begins again.
+        if check > 0 && !self.liveness.is_checked_since(None) {
+            self.start_sync_check();
+        }
         if self.liveness.take_answered_check(&self.registry) {
             self.handle_answered_check();
         }
@@ -335,14 +341,19 @@ impl Manager {
         if let Some(findings) = self.registry.scrub_findings(|it| self.liveness[it].is_up()) {
             self.shown_findings = findings;
         }
-        Reply::Status(Box::new(self.health().status(check)))
+        Reply::Status(Box::new(self.health(check > 0).status()))
     }
 
     /// An admin is about to be told that any 2f servers can be spared. That is false while a member lacks
-    /// a segment that no commit has, so such a volume must commit first.
+    /// a segment that no commit has, or a close is under way, so such a volume must commit first. Later
+    /// closes are not waited for, since a busy cluster always has one.
     fn handle_answered_check(&mut self) {
         for id in self.registry.kept_volumes().clone() {
-            if (self.liveness).is_uneven(&self.registry, self.registry.volume(id)) {
+            let entry = &self.registry.volumes[&id];
+            if entry.needs_fence
+                || entry.record.log.is_fenced
+                || self.liveness.is_uneven(&self.registry, &entry.record)
+            {
                 self.registry.expose(id);
                 self.upkeep.review_now(id);
             }

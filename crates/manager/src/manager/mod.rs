@@ -378,7 +378,7 @@ impl Manager {
     /// It changes nothing. Between two turns it shows only what has been committed, and volumes' records that
     /// their logs have stored as proposals.
     pub(crate) fn overview(&self) -> Overview {
-        self.health().overview()
+        self.health(false).overview()
     }
 
     pub(crate) fn views(&self) -> Views<'_> {
@@ -393,8 +393,8 @@ impl Manager {
         }
     }
 
-    fn health(&self) -> HealthReport<'_> {
-        HealthReport::new(self.views(), &self.records, &self.suspects)
+    fn health(&self, is_for_check: bool) -> HealthReport<'_> {
+        HealthReport::new(self.views(), &self.records, &self.suspects, is_for_check)
     }
 
     fn revoked(&self) -> Revoked<'_> {

@@ -38,6 +38,7 @@ impl Manager {
         self.check_run_is_alive(link, server, &report.member)?;
         let responded_at = self.heartbeats.responded_at(server, link);
         let has_come_up = !self.liveness[server].is_up();
+        let has_been_away = !self.liveness.is_probably_up(server);
         let was_admitted = self.liveness[server].is_admitted();
         self.handle_stored_facts(server, &report)?;
 
@@ -67,7 +68,7 @@ impl Manager {
             entry.key,
             &report.accusations,
         );
-        if has_restarted || has_come_up && self.liveness[server].has_reported() {
+        if has_restarted || has_been_away {
             self.liveness.note_return(server);
             self.registry.note_absence(server);
             for volume in self.registry.volumes_on(server) {

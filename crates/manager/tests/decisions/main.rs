@@ -4,6 +4,7 @@ mod abridged_reports;
 mod admins;
 mod attachments;
 mod blank_witnesses;
+mod checks;
 mod claims;
 mod clones;
 mod doubts;

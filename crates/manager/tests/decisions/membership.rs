@@ -56,7 +56,13 @@ fn every_original_server_is_drained_and_removed() {
             .all(|it| it.state == ServerState::Drained)
     });
     world.run_until(|world| (0..6).all(|index| world.stored_parts(index) == 0));
-    for index in 0..6 {
+    // A host names its newest record only in its next watch, for which a refusal asks.
+    if world.admin(remove(0, false)) == Err(RefusalKind::OldRecords) {
+        world.run(SECOND / 10);
+        world.admin(remove(0, false)).unwrap();
+    }
+    world.kill(0);
+    for index in 1..6 {
         world.admin(remove(index, false)).unwrap();
         world.kill(index);
     }

@@ -573,7 +573,7 @@ impl World {
         self.status_since(0)
     }
 
-    fn status_since(&mut self, sync_check: u64) -> Status {
+    pub fn status_since(&mut self, sync_check: u64) -> Status {
         let Ok(Reply::Status(status)) = self.admin(AdminRequest::Status { sync_check }) else {
             panic!()
         };
@@ -582,10 +582,19 @@ impl World {
 
     /// Does what `status --wait-ok` does, and returns how long it took.
     pub fn wait_ok(&mut self) -> Duration {
-        let started = self.now;
+        let check = self.start_check();
+        self.await_check(check)
+    }
+
+    pub fn start_check(&mut self) -> u64 {
         let Ok(Reply::Number(check)) = self.admin(AdminRequest::StartSyncCheck) else {
             panic!()
         };
+        check
+    }
+
+    pub fn await_check(&mut self, check: u64) -> Duration {
+        let started = self.now;
         while let status = self.status_since(check)
             && status.health != Health::Ok
         {

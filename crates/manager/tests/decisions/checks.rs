@@ -1,0 +1,114 @@
+//! What an admin asks before stopping servers: `status --wait-ok` and `server can-stop`.
+
+use std::time::Duration;
+
+use stonework_control::Health;
+use stonework_control::message::{AdminRequest, Reply};
+
+use crate::world::*;
+
+/// s0 keeps reporting, and misses a segment that no commit has.
+fn with_missed_write() -> World {
+    let mut world = World::with_volume(6);
+    world.wait_ok();
+    world.servers[0].is_deaf = true;
+    world.write(A, "v", MIB, MIB, 2).unwrap();
+    world.servers[0].is_deaf = false;
+    assert!(world.stored_parts(0) < world.stored_parts(1));
+    world
+}
+
+fn blockers(world: &mut World, server: &str) -> Vec<String> {
+    let (servers, within_ms) = (vec![server.into()], 3000);
+    match world.admin(AdminRequest::CanStop { servers, within_ms }) {
+        Ok(Reply::Blockers(blockers)) => blockers,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_check_goes_on_under_the_next_manager() {
+    let mut world = with_missed_write();
+    let check = world.start_check();
+    world.restart_manager();
+    world.await_check(check);
+    assert_eq!(world.stored_parts(0), world.stored_parts(1));
+}
+
+#[test]
+fn a_check_waits_for_the_servers_that_have_yet_to_find_a_new_manager() {
+    let mut world = with_missed_write();
+    world.restart_manager();
+    world.hold_heartbeats(SECOND);
+    world.wait_ok();
+    assert_eq!(world.stored_parts(0), world.stored_parts(1));
+}
+
+#[test]
+fn a_server_that_a_new_manager_has_found_down_has_been_away() {
+    let mut world = with_missed_write();
+    world.restart_manager();
+    world.hold_heartbeats(10 * SECOND);
+    world.run(6 * SECOND);
+    world.run_until(|world| world.status().health == Health::Ok);
+    assert_eq!(world.stored_parts(0), world.stored_parts(1));
+}
+
+#[test]
+fn a_check_waits_for_the_close_of_a_detached_volume() {
+    let mut world = with_missed_write();
+    world.servers[1].disk_delay = SECOND / 2;
+    world.kill_host(A);
+    world.detach("v");
+    world.wait_ok();
+    assert!(world.record("v").is_idle());
+    assert!((0..6).all(|index| world.is_whole(index)));
+}
+
+/// Sharers keep filling the logs of some volumes, so that one of those is always being closed. `ask` is
+/// called between their writes until it says yes. Returns how long that took.
+fn beside_busy_sharers(mut ask: impl FnMut(&mut World) -> bool) -> Duration {
+    const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    let mut world = World::new(6);
+    for name in NAMES {
+        world.create(name, 4 * MIB).unwrap();
+        world.share(A, name);
+        world.share(B, name);
+    }
+    (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 50);
+
+    let (began, mut writes) = (world.now + 2 * SECOND, NAMES.map(|_| None));
+    for round in 0u64.. {
+        for ((name, write), units) in NAMES.iter().zip(&mut writes).zip(3..) {
+            if write.as_ref().is_none_or(stonework_task::Task::is_finished) {
+                let (offset, data) = (round % 4 * MIB, vec![round as u8; units << 16].into());
+                let request = stonework_volume::Request::Write { offset, data };
+                *write = Some(world.request(A, name, request));
+            }
+        }
+        world.run(SECOND / 100);
+        if world.now >= began && (ask(&mut world) || world.now > began + 10 * SECOND) {
+            break;
+        }
+    }
+    world.now - began
+}
+
+#[test]
+fn a_check_ends_while_shared_logs_are_closed_all_the_time() {
+    let mut check = None;
+    let time = beside_busy_sharers(|world| {
+        let check = *check.get_or_insert_with(|| world.start_check());
+        world.status_since(check).health == Health::Ok
+    });
+    assert!(time < 5 * SECOND, "{time:?}");
+}
+
+#[test]
+fn routine_closes_neither_degrade_the_health_nor_keep_a_server_from_stopping() {
+    beside_busy_sharers(|world| {
+        assert_eq!(world.status().reasons, [""; 0]);
+        assert_eq!(blockers(world, "s0"), [""; 0]);
+        false
+    });
+}
