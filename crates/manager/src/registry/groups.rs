@@ -7,6 +7,8 @@ use stonework_map::{
 use super::state::Stored;
 use super::{Event, GroupVolumes, RecordRef, Registry, sources};
 
+const NARROWEST_CODE: Code = Code::ALL[0];
+
 impl Registry {
     pub(crate) fn volumes_in(&self, group: GroupId) -> &GroupVolumes {
         &self.group_volumes[&group]
@@ -64,6 +66,29 @@ impl Registry {
             Some(_) => stonework_ledger::abandon_member(group, position, joiner),
         };
         self.sign_group(next.expect("the record has room for the leaver"));
+    }
+
+    /// Whether the group is wider than it need be, since no volume has its code any more.
+    pub(crate) fn can_narrow(&self, group: &Group) -> bool {
+        let mut volumes = self.kept_volumes.iter().map(|&id| self.volume(id));
+        group.code != NARROWEST_CODE && volumes.all(|it| it.code != group.code)
+    }
+
+    /// Gives such a group the narrowest code, and keeps only the first few of these members. No group ends,
+    /// since its members keep the [deletions](crate::deletions) of its volumes.
+    pub(crate) fn narrow_group(&mut self, id: GroupId, mut members: Vec<Seat>) {
+        let old = self.state.group(id);
+        assert!(self.can_narrow(old) && old.former.is_none());
+        let epoch = Epoch(old.epoch.0 + 1);
+        members.truncate(NARROWEST_CODE.width());
+        members.iter_mut().for_each(|seat| seat.since = epoch);
+        self.sign_group(Group {
+            revision: old.revision + 1,
+            epoch,
+            code: NARROWEST_CODE,
+            members,
+            ..old.clone()
+        });
     }
 
     /// The former member deletes its parts when it hears of this.

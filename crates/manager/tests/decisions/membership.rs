@@ -1,7 +1,7 @@
 //! Replacing, draining and removing servers, and changing their keys.
 
 use stonework_control::message::AdminRequest;
-use stonework_control::{RefusalKind, ServerState};
+use stonework_control::{RefusalKind, ServerState, VolumeSpec};
 
 use crate::world::*;
 
@@ -379,4 +379,75 @@ fn a_server_is_not_removed_before_the_host_of_a_clone_has_heard_that_it_has_left
 
     world.hosts[B].is_cut_off = false;
     world.run_until(|world| world.admin(remove(leaver, false)).is_ok());
+}
+
+/// Ten servers in ten racks, on which a volume at 8+2 has come and gone.
+fn after_a_wide_volume() -> World {
+    let mut world = with_data(10);
+    (world.admin(AdminRequest::CreateVolume(VolumeSpec {
+        name: "wide".into(),
+        size_bytes: 8 * MIB,
+        block_bytes: 4096,
+        code: "8+2".parse().unwrap(),
+    })))
+    .unwrap();
+    world.attach(A, "wide", false).unwrap();
+    world.open(A, "wide");
+    world.fill(A, "wide", 8, 7).unwrap();
+    world.commit(A, "wide");
+    assert_eq!(world.admin(drain(9)), Err(RefusalKind::NoPlacement));
+    world
+}
+
+fn delete_wide_volume(world: &mut World) {
+    let (name, force) = ("wide".into(), true);
+    (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+    world.run(5 * SECOND);
+}
+
+#[test]
+fn a_code_that_no_volume_has_keeps_no_server_from_leaving() {
+    let mut world = after_a_wide_volume();
+    delete_wide_volume(&mut world);
+    world.admin(drain(9)).unwrap();
+    world.run_until(|world| world.server_views()[9].state == ServerState::Drained);
+    world.kill(8);
+    world.admin(remove(8, true)).unwrap();
+    world.run_until(|world| world.server_views().len() == 9);
+    world.wait_ok();
+    check_data(&mut world);
+
+    for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        world.create_on(A, name, 16 * MIB);
+        world.fill(A, name, 2, 9).unwrap();
+    }
+    world.wait_ok();
+}
+
+#[test]
+fn a_server_that_has_missed_the_narrowing_of_its_group_frees_the_deleted_volume() {
+    let mut world = after_a_wide_volume();
+    world.kill(0);
+    delete_wide_volume(&mut world);
+    world.admin(drain(9)).unwrap();
+    world.run(5 * SECOND);
+    world.start(0);
+    world.run_until(|world| world.server_views()[9].state == ServerState::Drained);
+    world.wait_ok();
+    check_data(&mut world);
+}
+
+#[test]
+fn a_restore_does_not_bring_back_a_volume_whose_group_was_narrowed() {
+    let mut world = after_a_wide_volume();
+    let backup = world.manager.copy();
+    delete_wide_volume(&mut world);
+    world.admin(drain(9)).unwrap();
+    world.run_until(|world| world.server_views()[9].state == ServerState::Drained);
+
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+    world.wait_ok();
+    assert_eq!(world.status().volumes, 2);
+    check_data(&mut world);
 }
