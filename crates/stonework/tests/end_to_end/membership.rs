@@ -475,6 +475,8 @@ fn a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow() {
     cluster.kill("manager").unwrap();
     start();
     eventually("it rebuilds without a manager", || rebuilt_bytes() > 0);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(rebuilt_bytes() < 4 * MIB, "it has forgotten the throttle");
 }
 
 #[test]
