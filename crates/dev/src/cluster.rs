@@ -380,7 +380,9 @@ impl Cluster {
         }
         self.register(&mut admin)?;
         self.launch(&self.nodes())?;
-        let volume = match admin.show_volume(VOLUME) {
+        let found = admin.show_volume(VOLUME);
+        let is_new = found.is_err();
+        let volume = match found {
             Err(error) if error.refusal() == Some(RefusalKind::NotFound) => {
                 self.await_reports(&mut admin, &self.servers())?;
                 let size_bytes = self.settings.size_bytes;
@@ -401,8 +403,15 @@ impl Cluster {
             } else {
                 Access::Exclusive
             };
+            // In a copied directory the manager doubts all names, and this one can mean only its own volume.
+            if !is_new {
+                admin.confirm_name(VOLUME, volume.id)?;
+            }
+            let nodes = admin.list_nodes()?;
             for gateway in self.gateways() {
-                admin.attach(VOLUME, &gateway.name, access, false)?;
+                if nodes.iter().any(|it| it.name == gateway.name) {
+                    admin.attach(VOLUME, &gateway.name, access, false)?;
+                }
             }
         }
         for gateway in self.gateways_of_volume(&mut admin)? {

@@ -5,7 +5,7 @@
 //! signal can then reach the wrong process.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -13,6 +13,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
@@ -27,27 +28,35 @@ pub struct Process {
     handle: OwnedFd,
 }
 
-/// The field of `/proc/PID/stat` that proc(5) gives this number. The second, the name, may hold
+/// The field of a `/proc/PID/stat` that proc(5) gives this number. The second, the name, may hold
 /// anything.
-fn stat_field(pid: u32, number: usize) -> Option<u64> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    String::from_utf8_lossy(&stat)
-        .rsplit_once(')')?
-        .1
-        .split_whitespace()
-        .nth(number - 3)?
-        .parse()
-        .ok()
+fn stat_field(stat: &[u8], number: usize) -> Option<u64> {
+    let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+    after_name.split_whitespace().nth(number - 3)?.parse().ok()
 }
 
-/// A pid file's text: the pid, then what tells this process from any other that has had or will
-/// have that pid.
-fn identity(pid: u32) -> Option<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!(
-        "{pid}\nstarted {} in boot {boot}",
-        stat_field(pid, 22)?
-    ))
+fn read_stat(pid: u32) -> Vec<u8> {
+    fs::read(format!("/proc/{pid}/stat")).unwrap_or_default()
+}
+
+fn boot_id() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
+/// Writes a pid file's text: the pid, then what tells this process from any other that has had or will
+/// have that pid. It allocates nothing.
+fn write_identity(mut out: impl Write, pid: u32, stat: &[u8], boot: &str) -> io::Result<()> {
+    let started = stat_field(stat, 22).ok_or(Errno::SRCH)?;
+    write!(out, "{pid}\nstarted {started} in boot {boot}")
+}
+
+/// A child records itself before its program starts, since its parent may be killed at any moment.
+fn record_self(mut pid_file: &File, boot: &str) -> io::Result<()> {
+    let (mut stat, mut text) = ([0; 2048], io::Cursor::new([0; 256]));
+    let file = rustix::fs::open(c"/proc/self/stat", OFlags::RDONLY, Mode::empty())?;
+    let length = rustix::io::read(file, &mut stat[..])?;
+    write_identity(&mut text, std::process::id(), &stat[..length], boot)?;
+    pid_file.write_all(&text.get_ref()[..text.position() as usize])
 }
 
 impl Process {
@@ -59,10 +68,12 @@ impl Process {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        // SAFETY: between fork and exec the closure makes two system calls, and touches no memory
-        // or locks.
+        let (pid_file, boot) = (File::create(pid_file)?, boot_id()?);
+        // SAFETY: between fork and exec the closure only makes system calls and uses its stack. It
+        // allocates nothing, and takes no lock.
         unsafe {
-            command.pre_exec(|| {
+            command.pre_exec(move || {
+                record_self(&pid_file, &boot)?;
                 libc::syscall(
                     libc::SYS_close_range,
                     3,
@@ -73,21 +84,12 @@ impl Process {
             });
         }
         let mut child = command.spawn()?;
-        let recorded = Self::open(child.id()).and_then(|process| {
-            fs::write(
-                pid_file,
-                identity(process.pid).ok_or_else(|| io::Error::other("/proc cannot be read"))?,
-            )?;
-            Ok(process)
-        });
-        if recorded.is_err() {
-            child.kill()?;
-        }
+        let process = Self::open(child.id());
         // A caller that lives long would otherwise gather zombies.
         std::thread::Builder::new()
             .stack_size(64 << 10)
             .spawn(move || child.wait())?;
-        recorded
+        process
     }
 
     fn open(pid: u32) -> io::Result<Self> {
@@ -108,7 +110,9 @@ impl Process {
         // The handle is taken before the comparison, so that the pid cannot change hands between
         // the two.
         let process = Self::open(recorded.lines().next()?.parse().ok()?).ok()?;
-        (identity(process.pid)? == recorded).then_some(process)
+        let (mut identity, stat) = (Vec::new(), read_stat(process.pid));
+        write_identity(&mut identity, process.pid, &stat, &boot_id().ok()?).ok()?;
+        (identity == recorded.as_bytes()).then_some(process)
     }
 
     /// Returns the process's pid.
@@ -124,7 +128,7 @@ impl Process {
             .lines()
             .find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
         pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) == 0)
-            && stat_field(self.pid, 9).is_some_and(|flags| flags & EXITING_FLAG == 0)
+            && stat_field(&read_stat(self.pid), 9).is_some_and(|flags| flags & EXITING_FLAG == 0)
             && !self.wait(Duration::ZERO)
     }
 
@@ -172,6 +176,15 @@ mod tests {
         process.signal(Signal::KILL).unwrap();
         assert!(!process.is_alive());
         assert!(process.wait(Duration::from_secs(60)));
+    }
+
+    #[test]
+    fn a_process_is_recorded_before_its_program_starts() {
+        let directory = tempfile::tempdir().unwrap();
+        let [log, pid_file] = ["log", "pid"].map(|name| directory.path().join(name));
+        let command = Command::new(directory.path().join("missing"));
+        assert!(Process::spawn(command, &log, &pid_file).is_err());
+        assert!(fs::read_to_string(pid_file).unwrap().contains("started"));
     }
 
     #[test]
