@@ -1,4 +1,4 @@
-"""Clusters of two releases side by side, and QEMU's block layer, for the scripts beside this file.
+"""Clusters of two releases side by side, and QEMU, for the scripts beside this file.
 
 $STONEWORK_OLD_BINARY names the command of release 0.1 (by default `stonework-old` on the PATH).
 """
@@ -123,22 +123,11 @@ class Dev:
 
 
 class Qemu:
-    """`qemu-storage-daemon`. Its export of a node stands in for the guest's device."""
+    """A QEMU with these options, whose processor never runs."""
 
-    def __init__(self, directory):
-        self.d = directory
-        self.process = subprocess.Popen(
-            [
-                "qemu-storage-daemon",
-                "--chardev",
-                "socket,id=qmp,path=qmp,server=on,wait=off",
-                "--monitor",
-                "chardev=qmp",
-                "--nbd-server",
-                "addr.type=unix,addr.path=guest",
-            ],
-            cwd=directory,
-        )
+    def __init__(self, directory, options):
+        machine = ["-S", "-nodefaults", "-display", "none", "-qmp", "unix:qmp,server=on,wait=off"]
+        self.process = subprocess.Popen(["qemu-system-x86_64", *machine, *options], cwd=directory)
         for _ in range(400):
             try:
                 self.s = socket.socket(socket.AF_UNIX)
@@ -164,10 +153,6 @@ class Qemu:
             assert "error" not in reply, (command, reply)
             if "return" in reply:
                 return reply["return"]
-
-    def guest(self, node, **options):
-        self.call("block-export-add", {"type": "nbd", "id": "guest", "node-name": node, "writable": True})
-        return Nbd(f"nbd+unix:///{node}?socket={self.d}/guest", **options)
 
 
 def nbd_options(uri):
