@@ -266,8 +266,10 @@ def images(c):
             copy.stdin.write(image[: 20 << 20])
             c.expect_refusal("attaching half an image", "volume", "attach", "half", "--node", "g0")
             copy.kill()
+        [left] = [it["name"] for it in c.ask("volume", "list") if "half" in it["name"]]
+        c.expect(left.startswith("unfinished-"), "half an image does not have the volume's name")
         c.expect_soon(
-            lambda: not c.ask("volume", "show", "half")["attachments"], "a killed import is detached within 30 s"
+            lambda: not c.ask("volume", "show", left)["attachments"], "a killed import is detached within 30 s"
         )
         c.heal()
 

@@ -1,6 +1,9 @@
 //! What admins may call things.
 
-use crate::{Refusal, RefusalKind};
+use crate::{Refusal, RefusalKind, TENANT_SEPARATOR};
+
+/// Begins the name of whatever a recovery has found without one.
+pub const UNNAMED: &str = "recovered-";
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -21,6 +24,18 @@ pub fn check(kind: &str, name: &str) -> Result<(), Refusal> {
         "use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', beginning with a letter or \
          a digit"
     )))
+}
+
+/// The same for a volume, which may have a tenant. It also refuses a name that a recovery may need for another volume.
+pub fn check_volume(name: &str) -> Result<(), Refusal> {
+    if name.starts_with(UNNAMED) {
+        let message = format!("names that begin with {UNNAMED} are kept for what a recovery finds");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"));
+    }
+    match name.split_once(TENANT_SEPARATOR) {
+        Some((tenant, name)) => check("tenant", tenant).and(check("volume", name)),
+        None => check("volume", name),
+    }
 }
 
 /// A name that a caller sent, made safe to repeat.

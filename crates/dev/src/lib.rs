@@ -33,7 +33,7 @@ mod stopping;
 mod wait;
 
 pub use cluster::Cluster;
-pub use driver::{binary_beside_this, binary_or, flag_on};
+pub use driver::{binary_beside_this, binary_or, flag_on, flag_on_first};
 pub use node::{Node, Role};
 pub use ports::Ports;
 pub use process::Process;

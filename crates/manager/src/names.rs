@@ -5,29 +5,14 @@
 
 use std::ops::Bound;
 
-pub(crate) use stonework_control::name::{check, quoted};
-use stonework_control::{Refusal, RefusalKind, SnapshotName, TENANT_SEPARATOR};
+pub(crate) use stonework_control::name::{UNNAMED, check, check_volume, quoted};
+use stonework_control::{Refusal, RefusalKind, SnapshotName};
 
-/// Begins the name of whatever a recovery has found without one.
-pub(crate) const UNNAMED: &str = "recovered-";
-
-/// Begins the name of such a volume. Its id follows.
+/// Begins the name of a volume that a recovery has found without one. Its id follows.
 pub(crate) const UNNAMED_VOLUME: &str = "recovered-volume-";
 
 /// The most names that a message lists.
 const MAX_LISTED: usize = 5;
-
-/// Also refuses a name that a recovery may need for another volume.
-pub(crate) fn check_volume(name: &str) -> Result<(), Refusal> {
-    if name.starts_with(UNNAMED) {
-        let message = format!("names that begin with {UNNAMED} are kept for what a recovery finds");
-        return Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"));
-    }
-    match name.split_once(TENANT_SEPARATOR) {
-        Some((tenant, name)) => check("tenant", tenant).and(check("volume", name)),
-        None => check("volume", name),
-    }
-}
 
 /// A tenant's name begins those of its volumes.
 pub(crate) fn check_tenant(name: &str) -> Result<(), Refusal> {

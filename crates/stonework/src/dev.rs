@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stonework_control::Size;
 use stonework_dev::{Cluster, Node, Role, Shape, VOLUME};
+use stonework_dev::{Signal, flag_on};
 use stonework_map::Code;
 
 use crate::output::{self, say};
@@ -137,7 +137,7 @@ pub fn run(Arguments { command, dir }: Arguments) -> Result<()> {
 
 fn up(mut cluster: Cluster, detach: bool) -> Result<()> {
     let interrupted = (!detach)
-        .then(|| crate::roles::flag_on([SIGINT, SIGTERM, SIGHUP]))
+        .then(|| flag_on(&[Signal::INT, Signal::TERM, Signal::HUP]))
         .transpose()?;
     start_showing_progress(&mut cluster)?;
     announce(&cluster)?;
@@ -198,7 +198,7 @@ fn announce(cluster: &Cluster) -> Result<()> {
         .collect();
     match uris.first() {
         None => {
-            say!("{VOLUME} is attached elsewhere; `stonework volume show {VOLUME}` says where.")
+            say!("{VOLUME} is at none of these gateways; see `stonework volume show {VOLUME}`.")
         }
         Some(uri) => {
             say!(

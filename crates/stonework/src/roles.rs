@@ -1,14 +1,12 @@
 //! Runs a manager, a server or a gateway in the foreground, until SIGTERM or Ctrl-C.
 
-use std::ffi::c_int;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use clap::Args;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use stonework_dev::{Signal, flag_on};
 
 use crate::{logs, memory};
 
@@ -63,14 +61,5 @@ fn prepare() -> Result<Arc<AtomicBool>> {
         report(panic);
         std::process::abort();
     }));
-    Ok(flag_on([SIGINT, SIGTERM])?)
-}
-
-/// Returns a flag that is set when any of `signals` arrives.
-pub fn flag_on(signals: impl IntoIterator<Item = c_int>) -> io::Result<Arc<AtomicBool>> {
-    let flag = Arc::new(AtomicBool::new(false));
-    signals
-        .into_iter()
-        .try_for_each(|signal| signal_hook::flag::register(signal, flag.clone()).map(drop))?;
-    Ok(flag)
+    Ok(flag_on(&[Signal::INT, Signal::TERM])?)
 }

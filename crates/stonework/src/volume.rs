@@ -437,7 +437,7 @@ pub fn await_confirmation(
 }
 
 /// Repeats a question, while there is time, for as long as the manager is away or cannot yet say yes.
-fn ask_patiently<T>(
+pub fn ask_patiently<T>(
     started: Instant,
     wait_seconds: u64,
     mut ask: impl FnMut() -> Result<T, Error>,

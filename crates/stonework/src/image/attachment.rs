@@ -11,18 +11,18 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use stonework_client::{Node, Runtime, Volume};
 use stonework_control::{
-    AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role, SnapshotName, SnapshotView,
-    VolumeView, Waiting, temporary_snapshot_name,
+    AttachmentView, Error, ManagerAddress, ManagerClient, NodeConfig, Role, SnapshotName,
+    SnapshotView, VolumeView, Waiting, temporary_snapshot_name,
 };
 use stonework_map::{Access, NodeKey};
 
 use crate::volume::await_confirmation;
 
 /// Time enough to depose a holder that does not answer, and to close its log.
-const SNAPSHOT_WAIT_SECONDS: u64 = 300;
+const CONFIRMATION_SECONDS: u64 = 300;
 
 /// Time enough for a manager to restart.
-const DETACH_WAIT_SECONDS: u64 = 15;
+pub(super) const RESTART_SECONDS: u64 = 15;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -139,7 +139,7 @@ impl EphemeralAttachment {
 impl Drop for EphemeralAttachment {
     fn drop(&mut self) {
         let remove = || self.admin.remove_node(&self.name, true);
-        let _ = await_confirmation(DETACH_WAIT_SECONDS, remove);
+        let _ = await_confirmation(RESTART_SECONDS, remove);
     }
 }
 
@@ -170,10 +170,18 @@ impl CopyMonitor<'_> {
         admin: &mut ManagerClient,
         snapshot: &SnapshotView,
     ) -> Result<()> {
-        await_confirmation(SNAPSHOT_WAIT_SECONDS, || {
+        self.await_confirmation(|| admin.check_snapshot(snapshot).map(drop))
+    }
+
+    /// Repeats `check` while the manager is away or cannot yet say yes, unless a signal comes.
+    pub(crate) fn await_confirmation(
+        &self,
+        mut check: impl FnMut() -> Result<(), Error>,
+    ) -> Result<()> {
+        await_confirmation(CONFIRMATION_SECONDS, || {
             match self.interrupted.load(Relaxed) {
                 true => Ok(()),
-                false => admin.check_snapshot(snapshot).map(drop),
+                false => check(),
             }
         })?;
         ensure!(!self.interrupted.load(Relaxed), "interrupted");

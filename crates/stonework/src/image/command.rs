@@ -1,15 +1,13 @@
 //! The arguments and the output of `stonework volume import` and `export`, and of those for differences.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use rustix::fs::Stat;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stonework_control::Size;
+use stonework_dev::{Signal, flag_on_first};
 use stonework_map::Code;
 
 use super::attachment::{CopyMonitor, CopyProgress};
@@ -167,11 +165,7 @@ fn is_stdout(image: &Path) -> bool {
 /// Runs a copy with a progress bar. The first signal interrupts the copy and lets it clean up, and
 /// a second ends the process at once.
 fn with_monitor(copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>) -> Result<CopyProgress> {
-    let interrupted = Arc::<AtomicBool>::default();
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register_conditional_shutdown(signal, 1, interrupted.clone())?;
-        signal_hook::flag::register(signal, interrupted.clone())?;
-    }
+    let interrupted = flag_on_first(&[Signal::INT, Signal::TERM, Signal::HUP])?;
     let mut bar = Progress::new();
     let started = Instant::now();
     let progress = &mut |copied: CopyProgress| {

@@ -1,27 +1,38 @@
 //! Copies an image into a volume. The volume is empty, or is emptied first, so only the image's
 //! blocks that are not zeros need to be written.
+//!
+//! A volume that the import creates gets its name only once it is whole. So however the command ends, half an
+//! image never passes for that volume.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Pending, Request, Volume};
 use stonework_control::{
-    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, VolumeSpec, VolumeView,
+    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, TENANT_SEPARATOR, VolumeSpec,
+    VolumeView, name,
 };
-use stonework_map::{Access, Code, VolumeId};
+use stonework_map::{Access, Code};
 
 use super::attachment::{
-    CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
+    CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, RESTART_SECONDS, node_names,
 };
 use super::source::Source;
 use super::{CHUNK_BYTES, stretches_with_data};
+use crate::volume::ask_patiently;
 
 /// The client library separately bounds the bytes of these writes.
 pub(super) const WRITES_IN_FLIGHT: usize = 512;
+
+const UNFINISHED: &str = "unfinished-";
+
+/// How much of a volume's name fits into its unfinished one.
+const MAX_NAME_PART_CHARS: usize = 40;
 
 /// What to import. Afterwards the volume reads as the image, followed by zeros.
 pub struct Import {
@@ -68,12 +79,13 @@ impl Import {
         })
     }
 
-    fn make_volume(
+    /// Creates the volume, under a name that says that it is unfinished.
+    fn make_draft(
         &self,
         admin: &mut ManagerClient,
         new_volume: &NewVolume,
         image_bytes: Option<u64>,
-    ) -> Result<VolumeId> {
+    ) -> Result<VolumeView> {
         let NewVolume {
             size_bytes,
             block_bytes,
@@ -89,21 +101,29 @@ impl Import {
             "the image is larger than {}\nhint: leave --size out",
             Size(size_bytes)
         );
-        match admin.create_volume(VolumeSpec {
-            name: self.volume.clone(),
-            size_bytes,
-            block_bytes,
-            code,
-        }) {
-            Err(error) if error.refusal() == Some(RefusalKind::Exists) => {
-                let message = format!("a volume named {} already exists", self.volume);
+
+        let name = &self.volume;
+        name::check_volume(name)?;
+        match admin.show_volume(name) {
+            Err(error) if error.refusal() == Some(RefusalKind::NotFound) => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) => {
+                let message = format!("a volume named {name} already exists");
                 bail!(
                     Refusal::new(RefusalKind::Exists, message)
                         .hint("choose another name, or leave --create out")
                 )
             }
-            made => Ok(made?.id),
         }
+        Ok(admin.create_volume(VolumeSpec {
+            name: match name.starts_with(UNFINISHED) {
+                true => name.clone(),
+                false => unfinished_name(name),
+            },
+            size_bytes,
+            block_bytes,
+            code,
+        })?)
     }
 
     fn check_volume(&self, admin: &mut ManagerClient, image_bytes: Option<u64>) -> Result<()> {
@@ -141,58 +161,104 @@ impl Import {
 impl OpenedImport {
     /// Returns once all is durable, and the volume is detached again.
     pub fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
-        let Self { import, source } = self;
         let mut admin = config.client()?;
-        let mut attachment = EphemeralAttachment::begin(config, "import")?;
-        let created = match &import.create {
-            Some(new) => Some(import.make_volume(&mut admin, new, source.size_bytes)?),
-            None => (import.check_volume(&mut admin, source.size_bytes)).map(|()| None)?,
+        let attachment = EphemeralAttachment::begin(config, "import")?;
+        let (name, image_bytes) = (self.import.volume.clone(), self.source.size_bytes);
+        let Some(new) = &self.import.create else {
+            self.import.check_volume(&mut admin, image_bytes)?;
+            return self.fill(&name, attachment, &mut monitor);
         };
-        // Other commands may fill the volume, or give its name to another, at any time. A writer
-        // that has come and gone has raised the generation.
-        let is_unwritten = |view: &VolumeView| Some(view.id) == created && view.generation == 1;
 
-        let name = &import.volume;
-        let has_begun = Arc::<AtomicBool>::default();
-        let attached = attachment.attach(name, Access::Exclusive, import.force);
-        let is_new = attached.as_ref().is_ok_and(is_unwritten);
-        let copied = attached.and_then(|_| {
-            let volume = attachment.open(name, &monitor)?;
-            let name = name.clone();
-            let has_begun = has_begun.clone();
-            let overwrite = import.overwrite;
-            monitor.watch(volume, source.size_bytes, move |volume, counters| {
-                ensure!(
-                    is_new || overwrite || is_empty(volume)?,
-                    "{name} holds data\nhint: use --overwrite to destroy that"
-                );
-                has_begun.store(true, Relaxed);
-                if overwrite {
-                    volume.trim(0, volume.size_bytes())?;
-                }
-                copy(source, volume, counters)
-            })
+        let draft = self.import.make_draft(&mut admin, new, image_bytes)?;
+        let node = attachment.node().to_owned();
+        let filled = self.fill(&draft.name, attachment, &mut monitor);
+        let published = filled.and_then(|copied| {
+            publish(&mut admin, &draft, &name, &monitor)?;
+            Ok(copied)
         });
+        published.map_err(|error| discard(&mut admin, &draft, &node, error))
+    }
 
-        let has_only_own_data = |view: &VolumeView| match &view.attachments[..] {
-            [] => is_unwritten(view),
-            [only] => is_new && only.node == attachment.node(),
-            _ => false,
-        };
-        copied.map_err(|error| {
-            if created.is_some()
-                && (admin.delete_volume_if(name, has_only_own_data)).unwrap_or_default()
-            {
-                error.context(format!("the import failed, so {name} was deleted again"))
-            } else if has_begun.load(Relaxed) {
-                error.context(format!(
-                    "{name} holds only a part of the image, unless another command has taken it over\n\
-                     hint: import it again, with --overwrite"
-                ))
-            } else {
-                error
+    fn fill(
+        self,
+        name: &str,
+        mut attachment: EphemeralAttachment,
+        monitor: &mut CopyMonitor,
+    ) -> Result<CopyProgress> {
+        let Self { import, source } = self;
+        attachment.attach(name, Access::Exclusive, import.force)?;
+        let volume = attachment.open(name, monitor)?;
+
+        let has_begun = Arc::<AtomicBool>::default();
+        let (is_new, overwrite) = (import.create.is_some(), import.overwrite);
+        let holds_data = format!("{name} holds data\nhint: use --overwrite to destroy that");
+        let begins = has_begun.clone();
+        let copied = monitor.watch(volume, source.size_bytes, move |volume, counters| {
+            ensure!(is_new || overwrite || is_empty(volume)?, holds_data);
+            begins.store(true, Relaxed);
+            if overwrite {
+                volume.trim(0, volume.size_bytes())?;
             }
+            copy(source, volume, counters)
+        });
+        copied.map_err(|error| match has_begun.load(Relaxed) && !is_new {
+            true => error.context(format!(
+                "{name} holds only a part of the image, unless another command has taken it over\n\
+                 hint: import it again, with --overwrite"
+            )),
+            false => error,
         })
+    }
+}
+
+/// A name for a volume that is to be called `name` once it is whole.
+pub fn unfinished_name(name: &str) -> String {
+    let (name, nonce) = (name.replace(TENANT_SEPARATOR, "-"), rand::random::<u32>());
+    format!("{UNFINISHED}{name:.MAX_NAME_PART_CHARS$}-{nonce:08x}")
+}
+
+/// Gives the whole volume its name. A manager that is away is waited for, since the copy may have taken hours.
+fn publish(
+    admin: &mut ManagerClient,
+    draft: &VolumeView,
+    name: &str,
+    monitor: &CopyMonitor,
+) -> Result<()> {
+    let named = VolumeView {
+        name: name.into(),
+        ..draft.clone()
+    };
+    monitor.await_confirmation(|| {
+        // An earlier attempt may have taken effect without an answer.
+        admin.check_name(&named).or_else(|error| {
+            if error.refusal() != Some(RefusalKind::Overtaken) {
+                return Err(error);
+            }
+            admin.rename_volume(&draft.name, name)?;
+            admin.check_name(&named)
+        })
+    })
+}
+
+/// Deletes the volume of an import that has failed, unless an admin has renamed it or given it to another
+/// node than the import's. Adds the outcome to the error.
+fn discard(
+    admin: &mut ManagerClient,
+    draft: &VolumeView,
+    node: &str,
+    error: anyhow::Error,
+) -> anyhow::Error {
+    let is_own = |view: &VolumeView| {
+        view.id == draft.id && view.attachments.iter().all(|it| it.node == node)
+    };
+    let delete = || admin.delete_volume_if(&draft.name, is_own);
+    match ask_patiently(Instant::now(), RESTART_SECONDS, delete) {
+        Ok(true) => error.context("the import failed, so its volume was deleted again"),
+        Err(gone) if gone.refusal() == Some(RefusalKind::NotFound) => error,
+        Ok(false) | Err(_) => error.context(format!(
+            "the import failed, and has left {0} behind\nhint: run `stonework volume delete {0}`",
+            draft.name
+        )),
     }
 }
 

@@ -19,6 +19,7 @@ use std::ops::Range;
 
 pub use command::{ExportArguments, ImportArguments, export, export_diff, import, import_diff};
 pub use export_diff::ExportDiff;
+pub use import::unfinished_name;
 pub use import_diff::ImportDiff;
 
 /// The size of one request, which is a whole number of blocks at every block size.

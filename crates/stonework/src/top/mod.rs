@@ -14,8 +14,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stonework_control::{Error, ManagerClient, Overview};
+use stonework_dev::{Signal, flag_on};
 
 use self::screen::Screen;
 use crate::admin::Admin;
@@ -67,7 +67,7 @@ fn show(
     mut screen: Screen,
     responses: &Receiver<Result<Overview, Error>>,
 ) -> Result<()> {
-    let interrupted = crate::roles::flag_on([SIGINT, SIGTERM, SIGHUP])?;
+    let interrupted = flag_on(&[Signal::INT, Signal::TERM, Signal::HUP])?;
     while !interrupted.load(Ordering::Relaxed) {
         responses
             .try_iter()

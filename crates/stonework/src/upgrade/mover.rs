@@ -13,13 +13,11 @@ use stonework_control::{ManagerClient, RefusalKind, Role, VolumeView};
 use super::program::{OldVolume, Program};
 use super::workspace::{Snapshot, Stage, Workspace};
 use super::{digest, tell};
+use crate::image::unfinished_name;
 
 /// The old manager also raises a generation by itself, to close the last writer's or to collect garbage.
 /// A reading that meets this proves nothing, and is repeated.
 const MAX_READINGS: usize = 5;
-
-/// How much of a volume's name fits into its temporary name.
-const MAX_NAME_PART_CHARS: usize = 40;
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -138,10 +136,7 @@ impl Mover {
     /// Makes a verified copy, and returns its temporary name.
     fn copy(&mut self, name: &str) -> Result<String> {
         let version = self.show_unwritten(name)?.version;
-        let temporary_name = format!(
-            "unfinished-{name:.MAX_NAME_PART_CHARS$}-{:08x}",
-            rand::random::<u32>()
-        );
+        let temporary_name = unfinished_name(name);
 
         (self.workspace).set_stage(name, Stage::Importing(temporary_name.clone()))?;
         self.workspace.with_image(|image| {

@@ -113,9 +113,18 @@ impl Program {
         // If the upgrade is killed, the command is told to clean up. It holds the lock until it has,
         // so the next run never works beside it.
         command.stdin(self.lock.try_clone()?);
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
         unsafe {
-            command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::TERM))?));
+            command.pre_exec(|| {
+                // The terminal's signals are for the upgrade alone. Release 0.1 would heed SIGHUP even
+                // under `nohup`, and a second signal cuts a command's clean-up short.
+                let mut blocked = std::mem::zeroed();
+                libc::sigemptyset(&raw mut blocked);
+                libc::sigaddset(&raw mut blocked, libc::SIGHUP);
+                libc::sigaddset(&raw mut blocked, libc::SIGINT);
+                libc::sigprocmask(libc::SIG_BLOCK, &raw const blocked, std::ptr::null_mut());
+                Ok(set_parent_process_death_signal(Some(Signal::TERM))?)
+            });
         }
 
         let output = command.stderr(Stdio::inherit()).output().with_context(|| {

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Child, Command, Stdio};
 
 use rand::Rng;
-use stonework_control::Role;
+use stonework_control::{Role, VolumeView};
 use stonework_dev::Signal;
 
 use crate::harness::{MIB, Region, Run, TestCluster, binary, eventually, tool};
@@ -49,9 +49,7 @@ pub fn start(cluster: &TestCluster, words: &str) -> Child {
 
 pub fn interrupt(mut child: Child) -> String {
     let _input = child.stdin.take();
-    tool("sh")
-        .args(["-c", &format!("kill -INT {}", child.id())])
-        .succeeds();
+    signal(&child, "INT");
     let output = child.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     String::from_utf8(output.stderr).unwrap()
@@ -68,12 +66,20 @@ fn ephemeral_clients(cluster: &TestCluster) -> usize {
         .count()
 }
 
+/// The volume of this name, or the one that an import is making for it.
+fn find(cluster: &TestCluster, name: &str) -> Option<VolumeView> {
+    let unfinished = format!("unfinished-{name}-");
+    let mut volumes = cluster.admin().unwrap().list_volumes().unwrap().into_iter();
+    volumes.find(|it| it.name == name || it.name.starts_with(&unfinished))
+}
+
 fn is_attached(cluster: &TestCluster, volume: &str) -> bool {
-    cluster
-        .admin()
-        .unwrap()
-        .show_volume(volume)
-        .is_ok_and(|view| !view.attachments.is_empty())
+    find(cluster, volume).is_some_and(|view| !view.attachments.is_empty())
+}
+
+fn signal(child: &Child, name: &str) {
+    let line = format!("kill -{name} {}", child.id());
+    tool("sh").args(["-c", &line]).succeeds();
 }
 
 #[test]
@@ -311,6 +317,8 @@ fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keep
     slow.stdin.take().unwrap().write_all(&data).unwrap();
     assert!(slow.wait().unwrap().success());
     shell(&cluster, "volume export slow out").succeeds();
+    shell(&cluster, "volume show killed").fails_with("no volume named");
+    shell(&cluster, "volume import killed out --create --raw").succeeds();
 
     cluster.servers()[..3]
         .iter()
@@ -339,18 +347,71 @@ fn a_failed_import_deletes_no_volume_that_another_command_has_filled() {
     let cluster = TestCluster::up("--servers 6");
     fs::write(cluster.path("in"), random(4 * MIB)).unwrap();
     for (volume, line) in [
-        ("a", "volume delete a --force; volume import a in --create"),
-        ("b", "volume import b in --overwrite --force"),
+        ("a", "volume import a in --create"),
+        (
+            "b",
+            "volume delete DRAFT --force; volume import b in --create",
+        ),
+        (
+            "c",
+            "volume rename DRAFT c; volume import c in --overwrite --force",
+        ),
     ] {
-        let words = format!("volume import {volume} - --create --size 4M");
-        let mut stuck = start(&cluster, &words);
-        // More than a pipe holds, so the import is copying when this returns.
-        let input = stuck.stdin.as_mut().unwrap();
-        input.write_all(&random(3 * MIB)).unwrap();
-        eventually("the import has begun", || is_attached(&cluster, volume));
-
-        shell(&cluster, line).succeeds();
+        let stuck = half_import(&cluster, volume);
+        let draft = find(&cluster, volume).unwrap().name;
+        shell(&cluster, &line.replace("DRAFT", &draft)).succeeds();
         interrupt(stuck);
         shell(&cluster, &format!("volume export {volume} - | cmp - in")).succeeds();
     }
+
+    // Nor does one that succeeds take the name from such a volume.
+    let late = half_import(&cluster, "d");
+    shell(&cluster, "volume import d in --create").succeeds();
+    let output = late.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("already exists"));
+    shell(&cluster, "volume export d - | cmp - in").succeeds();
+    assert_eq!(cluster.admin().unwrap().list_volumes().unwrap().len(), 5);
+}
+
+/// An import that has copied a part of its volume, and waits for more.
+fn half_import(cluster: &TestCluster, volume: &str) -> Child {
+    let mut import = start(
+        cluster,
+        &format!("volume import {volume} - --create --size 4M --raw"),
+    );
+    // More than a pipe holds, so the import is copying when this returns.
+    let input = import.stdin.as_mut().unwrap();
+    input.write_all(&random(3 * MIB)).unwrap();
+    eventually("the import has begun", || is_attached(cluster, volume));
+    import
+}
+
+#[test]
+fn an_import_that_has_lost_its_attachment_or_its_manager_removes_its_volume() {
+    let cluster = TestCluster::up("--servers 6");
+    let mut import = half_import(&cluster, "paused");
+    signal(&import, "STOP");
+    let node = &find(&cluster, "paused").unwrap().attachments[0].node;
+    cluster.admin().unwrap().remove_node(node, true).unwrap();
+    signal(&import, "CONT");
+    let _ = import.stdin.take().unwrap().write_all(&random(MIB));
+    assert!(!import.wait().unwrap().success());
+    assert_eq!(find(&cluster, "paused"), None);
+
+    let mut import = half_import(&cluster, "interrupted");
+    let _input = import.stdin.take();
+    cluster.kill("manager").unwrap();
+    signal(&import, "INT");
+    cluster.start(&["manager"]).unwrap();
+    assert!(!import.wait().unwrap().success());
+    assert_eq!(find(&cluster, "interrupted"), None);
+}
+
+#[test]
+fn a_copy_under_nohup_outlasts_a_logout() {
+    let cluster = TestCluster::up("--servers 6");
+    let feed = "head -c 3M /dev/urandom; kill -HUP $(cat pid); head -c 1M /dev/urandom";
+    let import =
+        r#"echo $BASHPID >pid; exec nohup "$0" volume import v - --create --size 4M --raw"#;
+    shell(&cluster, &format!("({feed}) | ({import})")).succeeds();
 }
