@@ -426,7 +426,7 @@ impl Records {
         parts
             .quotas
             .handle_record(registry, &old, new, parts.liveness.now());
-        if was_exposed && old.log.id != new.log.id {
+        if was_exposed && !registry.volumes[&id].is_exposed() {
             parts.liveness.require(new);
         }
         if !new.is_shared() {

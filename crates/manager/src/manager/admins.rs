@@ -361,9 +361,9 @@ impl Manager {
         self.planner.plan_soon(self.liveness.now());
     }
 
-    /// From now on, members count as in sync only by later reports, of the present records.
+    /// From now on, members count as in sync only by later reports.
     fn start_sync_check(&mut self) -> u64 {
-        self.liveness.begin_check(&self.registry);
+        self.liveness.begin_check();
         self.handle_event(Event::CommandsChanged);
         self.registry.meta.term.0
     }

@@ -11,6 +11,7 @@ use crate::world::*;
 fn with_missed_write() -> World {
     let mut world = World::with_volume(6);
     world.wait_ok();
+    world.run(SECOND / 100);
     world.servers[0].is_deaf = true;
     world.write(A, "v", MIB, MIB, 2).unwrap();
     world.servers[0].is_deaf = false;
@@ -111,4 +112,35 @@ fn routine_closes_neither_degrade_the_health_nor_keep_a_server_from_stopping() {
         assert_eq!(blockers(world, "s0"), [""; 0]);
         false
     });
+}
+
+/// Each of the member's reports falls between a commit and the arrival of its last part.
+#[test]
+fn a_check_ends_beside_a_member_that_always_lacks_the_latest_part() {
+    let mut world = with_missed_write();
+    world.servers[0].lie = |report, _| {
+        let shares = report.volumes.iter_mut().flat_map(|it| &mut it.shares);
+        shares.for_each(|it| it.lacking_parts += 1);
+    };
+    world.wait_ok();
+    assert_eq!(world.stored_parts(0), world.stored_parts(1));
+}
+
+#[test]
+fn a_check_covers_a_close_that_ends_before_its_first_answer() {
+    let mut world = with_missed_write();
+    let (bytes_per_second, deadline) = (Some(1), world.now + 30 * SECOND);
+    (world.admin(AdminRequest::SetRebuildRate { bytes_per_second })).unwrap();
+    world.servers[0].is_deaf = true;
+    world.fill(A, "v", 4, 3).unwrap();
+    world.servers[0].is_deaf = false;
+
+    let check = world.start_check();
+    world.kill_host(A);
+    world.detach("v");
+    world.run_until(|world| world.record("v").is_idle());
+    while world.now < deadline {
+        assert_eq!(world.status_since(check).health, Health::Degraded);
+        world.run(SECOND);
+    }
 }

@@ -11,6 +11,7 @@ mod doubts;
 mod empty_logs;
 mod extremes;
 mod faults;
+mod first_engine;
 mod forked_groups;
 mod full_clusters;
 mod histories;

@@ -34,7 +34,20 @@ fn a_scrub_reports_what_a_server_has_found_in_making_up_for_the_last() {
 
 /// An open bug.
 #[test]
-#[should_panic(expected = "a program's calls may hang")]
+#[should_panic(expected = "the first findings are repeated")]
+fn a_scrub_repeats_no_findings_after_a_restart_of_the_manager() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    assert_eq!(scrub(&mut world), 5);
+    world.restart_manager();
+    world.run(5 * SECOND);
+    world.admin(AdminRequest::StartScrub).unwrap();
+    world.run(5 * SECOND);
+    let damaged = world.status().scrub.unwrap().damaged;
+    assert_eq!(damaged, 5, "the first findings are repeated");
+}
+
+#[test]
 fn a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off() {
     let mut world = World::new(6);
     let (name, role) = ("d".into(), Role::Client);
@@ -59,12 +72,16 @@ fn a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off() {
     };
     world.call("d", Request::Node(open)).unwrap();
 
+    assert_eq!(world.status().health, Health::Ok);
     world.run(300 * SECOND);
     assert_eq!(
         world.status().health,
         Health::Unavailable,
         "a program's calls may hang"
     );
+    world.wait_ok();
+    world.detach("v");
+    world.run_until(|world| world.status().health == Health::Ok);
 }
 
 #[test]

@@ -67,6 +67,8 @@ pub struct Server {
     pub is_deaf: bool,
     /// It never says that it has all the parts of a later revision than this.
     pub whole_at_most: u64,
+    /// It shows a volume's record without those of its groups.
+    pub hides_groups: bool,
     /// What it changes in each report, given the age of the world.
     pub lie: fn(&mut MemberReport, Duration),
     /// It may lie about its size, so it may be promised more than it says it has.
@@ -269,6 +271,7 @@ impl World {
             usage: self.usage,
             address: format!("{name}:1"),
             is_deaf: false,
+            hides_groups: false,
             whole_at_most: u64::MAX,
             lie: |_, _| {},
             is_faulty: false,
@@ -1200,6 +1203,7 @@ impl World {
                 break;
             }
         }
+        (report.shown).retain(|it| !(server.hides_groups && matches!(it, SignedRecord::Group(_))));
         server
             .revocations
             .show_in(&mut report, server.last.wanted_revocations_after);
