@@ -83,7 +83,8 @@ fn lay_out_tree(tree: &Path, binary: &Path) -> Result<()> {
             .extension()
             .is_some_and(|extension| extension == "md")
         {
-            copy(&entry.path(), &documents.join(entry.file_name()))?;
+            let page = with_installed_links(&fs::read_to_string(entry.path())?);
+            write(&documents.join(entry.file_name()), &page)?;
         }
     }
     copy(
@@ -103,6 +104,25 @@ fn lay_out_tree(tree: &Path, binary: &Path) -> Result<()> {
     crates.sort_unstable();
     crates.dedup();
     write(&documents.join("dependencies"), &(crates.join("\n") + "\n"))
+}
+
+/// Of the files outside `docs/`, the package has only the changelog. Any other link to one becomes its path
+/// in the source.
+fn with_installed_links(page: &str) -> String {
+    let mut pieces = page.split("](../");
+    let mut text = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let (target, rest) = piece.split_once(')').unwrap_or((piece, ""));
+        let path = target.split('#').next().unwrap_or_default();
+        match text.rfind('[') {
+            Some(bracket) if path != "CHANGELOG.md" => {
+                text.remove(bracket);
+                text += &format!(" (`{path}` in the source){rest}");
+            }
+            _ => text += &format!("](NEWS.gz){rest}"),
+        }
+    }
+    text
 }
 
 /// The maintainer and the date are those of the last commit.
@@ -162,4 +182,15 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
 fn write(path: &Path, text: &str) -> Result<()> {
     path.parent().map(fs::create_dir_all).transpose()?;
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_installed_page_links_only_to_installed_files() {
+        assert_eq!(
+            super::with_installed_links("[a](A.md), [b](../CHANGELOG.md#b) and [c](../lab/c#d)."),
+            "[a](A.md), [b](NEWS.gz) and c (`lab/c` in the source)."
+        );
+    }
 }

@@ -106,7 +106,7 @@ pub fn load_key(path: &Path) -> Result<NodeKey, KeyFileError> {
         .map_err(|error| KeyFileError::Read(path.into(), error))?;
     let malformed = || KeyFileError::Malformed(path.into());
     let text = String::from_utf8_lossy(&bytes);
-    let mut lines = text.trim().lines();
+    let mut lines = text.trim().lines().map(str::trim);
     let format = lines
         .next()
         .and_then(|line| line.strip_prefix(HEADING))
@@ -168,6 +168,10 @@ mod tests {
             fs::read_to_string(&path).unwrap(),
             format!("stonework key 1\n{}\n{}\n", "01".repeat(32), key.public())
         );
+        assert_eq!(load_key(&path).unwrap().former(), [key.public()]);
+
+        let padded = fs::read_to_string(&path).unwrap().replace('\n', " \n");
+        fs::write(&path, padded).unwrap();
         assert_eq!(load_key(&path).unwrap().former(), [key.public()]);
 
         fs::write(&path, "not a key").unwrap();

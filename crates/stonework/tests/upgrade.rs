@@ -345,15 +345,27 @@ impl Qemu {
         }
     }
 
+    /// Gives the first such command of UPGRADING.md, with these words for its placeholders.
+    fn call_printed(&mut self, command: &str, words: &[(&str, &str)]) {
+        let page = include_str!("../../../docs/UPGRADING.md");
+        let start = page.find(&format!(r#"{{"execute": "{command}""#)).unwrap();
+        let text = (words.iter()).fold(page[start..].to_owned(), |it, (from, to)| {
+            it.replace(from, to)
+        });
+        let mut values = serde_json::Deserializer::from_str(&text).into_iter::<Value>();
+        self.call(command, values.next().unwrap().unwrap()["arguments"].take());
+    }
+
     fn add_volume(&mut self, node: &str, uri: &str) {
         let address = uri.trim().strip_prefix("nbd://").unwrap();
         let (address, export) = address.split_once('/').unwrap();
         let (host, port) = address.split_once(':').unwrap();
-        let options = json!({
-            "driver": "nbd", "node-name": node, "export": export, "discard": "unmap",
-            "server": { "type": "inet", "host": host, "port": port },
-        });
-        self.call("blockdev-add", options);
+        let server = json!({ "type": "inet", "host": host, "port": port }).to_string();
+        let unix = r#"{"type": "unix", "path": "PATH"}"#;
+        self.call_printed(
+            "blockdev-add",
+            &[("new", node), (unix, &server), ("EXPORT", export)],
+        );
     }
 }
 
@@ -388,11 +400,7 @@ fn a_guest_that_keeps_writing_moves_with_a_mirror() {
     };
     write(4 << 20);
 
-    let mirror = json!({
-        "job-id": "move", "device": "old", "target": "new", "sync": "full",
-        "copy-mode": "write-blocking", "auto-dismiss": false,
-    });
-    qemu.call("blockdev-mirror", mirror);
+    qemu.call_printed("blockdev-mirror", &[("OLD", "old")]);
     for (status, next_step) in [("ready", "job-complete"), ("concluded", "job-dismiss")] {
         eventually(status, TIMEOUT, || {
             write(4096);
@@ -401,9 +409,9 @@ fn a_guest_that_keeps_writing_moves_with_a_mirror() {
             job["status"] == status
         });
         write(4096);
-        qemu.call(next_step, json!({ "id": "move" }));
+        qemu.call_printed(next_step, &[]);
     }
-    qemu.call("blockdev-del", json!({ "node-name": "old" }));
+    qemu.call_printed("blockdev-del", &[("OLD", "old")]);
     old.run("volume detach a");
     write(4096);
 

@@ -90,7 +90,8 @@ pub enum DatabaseError {
     /// etcd has passed its quota, and takes no write until its operator has acted.
     #[error(
         "etcd is full\n\
-         hint: run `etcdctl compaction`, `etcdctl defrag --cluster` and `etcdctl alarm disarm`"
+         hint: run `etcdctl compaction $(etcdctl get none -w fields | sed -n 's/.Revision. : //p')`, \
+         `etcdctl defrag --cluster` and `etcdctl alarm disarm`"
     )]
     EtcdFull,
     /// etcd has dropped the revision that was being read.

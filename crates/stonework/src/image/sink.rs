@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -53,7 +53,8 @@ impl Sink {
             position: 0,
         };
         let cannot = || format!("cannot write {shown}");
-        let found = fs::metadata(path).ok().map(|metadata| metadata.file_type());
+        let old = fs::metadata(path).ok();
+        let found = old.as_ref().map(|metadata| metadata.file_type());
         if path == Path::new("-")
             || found.is_some_and(|kind| kind.is_fifo() || kind.is_char_device())
         {
@@ -66,7 +67,9 @@ impl Sink {
                 !file.is_terminal(),
                 "an image cannot go to a terminal\nhint: name a file, or pipe it on"
             );
-            return Ok((sink(file, Kind::Pipe), None));
+            let is_new = is_empty_file(&file).with_context(cannot)?;
+            let kind = if is_new { Kind::File } else { Kind::Pipe };
+            return Ok((sink(file, kind), None));
         }
         ensure!(
             found.is_none_or(|kind| !kind.is_dir()),
@@ -107,6 +110,12 @@ impl Sink {
             .with_context(cannot)?
             .into_parts();
         file.set_len(size_bytes.unwrap_or(0)).with_context(cannot)?;
+        // The old mode is meant for the old owner and group, and only root can always keep those.
+        if let Some(old) = old
+            && fchown(&file, Some(old.uid()), Some(old.gid())).is_ok()
+        {
+            (file.set_permissions(old.permissions())).with_context(cannot)?;
+        }
         Ok((
             sink(file, Kind::File),
             Some(PartialFile {
@@ -151,7 +160,12 @@ impl Sink {
         Ok(())
     }
 
-    pub fn finish(self) -> io::Result<()> {
+    pub fn finish(mut self) -> io::Result<()> {
+        if self.kind == Kind::File {
+            // The image may end with a hole, and the standard output is left at its end.
+            self.file.set_len(self.position)?;
+            self.file.seek(SeekFrom::End(0))?;
+        }
         match self.file.sync_all() {
             // The standard output may be a file, which can be synced, or a pipe, which cannot.
             Err(error) if self.kind == Kind::Pipe && error.kind() == ErrorKind::InvalidInput => {
@@ -160,6 +174,15 @@ impl Sink {
             synced => synced,
         }
     }
+}
+
+/// Whether the file is as a shell's `>` leaves it, so that it can have holes.
+fn is_empty_file(mut file: &File) -> io::Result<bool> {
+    let metadata = file.metadata()?;
+    Ok(metadata.is_file()
+        && metadata.len() == 0
+        && file.stream_position()? == 0
+        && !rustix::fs::fcntl_getfl(file)?.contains(OFlags::APPEND))
 }
 
 impl PartialFile {

@@ -125,6 +125,7 @@ pub fn init(
     let InitResult {
         manager_key,
         admin_key,
+        has_new_admin,
         manager,
         admin,
     } = Init {
@@ -139,7 +140,7 @@ pub fn init(
     report_file(&admin);
     say!("the manager's key is {manager_key}");
     // A back-up has no admin's key, so a restore on a new machine needs a new one.
-    if admin.is_new && !manager.is_new {
+    if has_new_admin && !manager.is_new {
         say!(
             "for that admin to be let in, set this in {}:",
             manager.path.display()

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use stonework_control::{ManagerAddress, NewClusterMark};
+use stonework_control::{ManagerAddress, NewClusterMark, load_or_create_key};
 use stonework_map::PublicKey;
 use toml::{Table, toml};
 
@@ -36,6 +36,8 @@ pub struct InitResult {
     pub manager_key: PublicKey,
     /// The key in the first admin's key file.
     pub admin_key: String,
+    /// Whether that key has just been made.
+    pub has_new_admin: bool,
     /// The manager's file.
     pub manager: ConfigFile,
     /// The first admin's file.
@@ -90,7 +92,9 @@ impl Init {
             key: manager.key()?.public(),
         };
         admin.check_cluster(&address)?;
-        let admin_key = admin.key()?.public().to_string();
+        // A back-up has no admin's key, and the first admin cannot ask for a new one.
+        let has_new_admin = !admin.key.exists();
+        let admin_key = load_or_create_key(&admin.key)?.public().to_string();
         let data_dir = if manager.config.exists() {
             data_dir
         } else {
@@ -113,6 +117,7 @@ impl Init {
         Ok(InitResult {
             manager_key: address.key,
             admin_key,
+            has_new_admin,
             manager,
             admin,
         })

@@ -287,6 +287,18 @@ fn an_installed_gateway_has_no_port_lists_nothing_and_gives_each_attachment_its_
             .all(|text| !text.contains(export_name(&own)) && !text.contains(export_name(&other)))
     );
 
+    // The directory also outlasts a change of key for which the gateway was not stopped.
+    site.join("host", &site.token("new-key g")).succeeds();
+    eventually("the old key is refused", || {
+        open_at(&socket, export_name(&own)).is_err()
+    });
+    site.stop("g");
+    site.start("g");
+    assert_eq!(
+        (attach(&site, "own"), mode(&directory)),
+        (own.clone(), 0o710)
+    );
+
     site.command("volume detach own").succeeds();
     eventually("the socket is gone", || !directory.exists());
     assert_ne!(socket_of(&attach(&site, "own")), socket);

@@ -109,6 +109,11 @@ fn images_come_back_as_they_went_in_and_stay_thin_with_no_gateway() {
         "truncate -s %4096 in; cmp in out; volume export a - | cmp - in",
     )
     .succeeds();
+    let redirected = "volume export a - >thin; cmp in thin; volume export a - >>full; cmp in full";
+    shell(&cluster, redirected).succeeds();
+    assert!(fs::metadata(cluster.path("thin")).unwrap().blocks() * 512 < 8 * MIB);
+    let replaced = "chmod 640 out; volume export a out --overwrite; stat -c %a out";
+    assert!(shell(&cluster, replaced).succeeds().ends_with("\n640\n"));
     let piped = "volume export a - | volume import b - --create --size 41M --block-size 64K; volume export b out --overwrite";
     shell(
         &cluster,

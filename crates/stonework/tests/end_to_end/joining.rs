@@ -288,6 +288,9 @@ fn a_manager_is_restored_on_a_new_machine_from_its_back_up_and_its_configuration
     }
 
     manager("restore");
+    site.init_command().succeeds();
+    // An admin's file may also outlast its key.
+    fs::remove_file(site.path("first/admin.key")).unwrap();
     let said = site.init_command().succeeds();
     let is_admins = |line: &&str| line.starts_with("admins = ");
     let new = said

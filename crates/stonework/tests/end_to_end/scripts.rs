@@ -37,6 +37,11 @@ fn a_repeated_command_tells_done_already_from_failed_and_the_audit_log_names_its
         ("server drain s", "0 done"),
         ("server remove s", "3 not_found"),
         ("throttle 32MiB/s", "0 done"),
+        ("scrub --no-wait", "0 done"),
+        ("server maintenance start server-0 --wait 60", "0 done"),
+        ("server maintenance end server-0", "0 done"),
+        ("server drain server-0 --cancel", "0 done"),
+        ("tenant set t --quota 1G", "0 done"),
         ("revoke gateway-0", "3 not_found"),
     ] {
         assert_eq!(outcome(&cluster, words), "0 done", "{words}");
@@ -79,6 +84,13 @@ fn a_repeated_command_tells_done_already_from_failed_and_the_audit_log_names_its
         "began to drain",
         "began to remove",
         "set the throttle",
+        "started a scrub",
+        "began a server's maintenance",
+        "ended a server's maintenance",
+        "put a server back in service",
+        "set a tenant's allowance",
+        "changed a volume's limits",
+        "added a server",
         "revoked a key",
     ] {
         let line = log.lines().find(|it| it.contains(action)).expect(action);
