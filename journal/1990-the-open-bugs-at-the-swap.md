@@ -61,10 +61,6 @@ The tests are `lab/reproducers/connection_flood.py tcp same` and `tcp wide`.
 If the flood comes from 256 addresses or more, a node that restarts may wait until the firewall shuts it out. Links that are up go on.
 The test is `hosts_that_flood_from_256_addresses_keep_no_other_host_out`.
 
-## The health is `ok` while the calls of a program that uses the library hang
-
-That happens if the program is also cut off from the manager. The test is `a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off`.
-
 ## A TCP client that is cut off while its write waits for room loses its connection
 
 That takes ten other clients which in turn wait briefly for that write. No acknowledged write is lost.

@@ -2,15 +2,12 @@
 
 **Found by** an independent test of the disks, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A server was cut off, and missed a write. While `--wait-ok` waited for it, the manager restarted. The command succeeded, and without two other servers the holder could not read that write (P28, P104).
 
-`wait_ok_succeeds_unchecked_after_a_managers_restart.py`
+**Cause.** The check lived in the manager's memory, and the next manager answered as if it had been made. That manager also noted no absence for a server that it had not heard before.
 
-- **Kind:** other promise, and then a hang.
-- **Promises:** P28, P104.
-- **Trigger:** ordinary faults. s0 is cut off, and misses a write. While `--wait-ok` waits for it, the manager restarts. The command succeeds although s0 lacks the segment, and without two other servers the holder cannot read it. The window lasts until the holder's next commit.
-- **Cause:** the check lives in the manager's memory. `crates/control/src/client.rs:883-901` keeps its number across the restart, and `crates/manager/src/manager.rs:978` never compares that number, which is the term, with its own. The new manager also notes no absence for a server that it has not heard before (line 1056).
-- **Shown:** 4 of 4. Control: 0 of 3.
-- **Fix:** begin a new check when the number is not the present term. A failover on etcd should have the same hole.
+**Fix.** A manager that is asked about a check, and has begun none, begins one. Any check of its own is later than the caller's, so the number needs no comparing. A server whose first report comes after the grace period has been away, like any that was down.
 
-**Test.** `lab/reproducers/finds/disks/wait_ok_succeeds_unchecked_after_a_managers_restart.py`, which is expected to fail.
+**Cost.** The open volumes of a server that is over four seconds late for a new manager commit once.
+
+**Tests.** `a_check_goes_on_under_the_next_manager` and `a_server_that_a_new_manager_has_found_down_has_been_away`. The finder's script is `wait_ok_succeeds_unchecked_after_a_managers_restart.py`.

@@ -2,14 +2,21 @@
 
 **Found by** an independent test that checked recorded requests, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** With 24 busy shared volumes and no fault, the wait failed after 65 s. The plain health flickered between `ok` and `degraded`, and `can-stop` rests on the same facts.
 
-- **Kind:** other promise. It is the wait of P28 and P104, and what OPERATING tells an admin to do between racks. P24 holds, since the servers are in sync.
-- **Trigger:** plain use, with no fault: 24 small shared volumes with two writers each. The wait fails after 65 s. With the same guests on volumes of their own it succeeds in 1 s.
-- **Cause:** with a check, every fenced log counts as `degraded` (`log_trouble`, `crates/manager/src/status/health.rs:297-300`), even if that close began long after the check. A busy shared log is closed several times a second,
-  so the wait needs a moment in which no volume closes and no server is "comparing its data". The plain health flickers between `ok` and `degraded` too.
-  At 42 servers, all up, `status` then also said "reads may hang in group 52 ... 20 members may lack data", since a guest was slow.
-- **Script:** `wait_ok_never_succeeds_while_shared_volumes_are_busy.py`: 2 of 2; control 0 of 2. It is a matter of chance, and was seen on a busy machine: with 16 volumes it showed in 1 of 2.
-- **Fix:** count only the closes that had begun when the check began, and let each volume pass the check once.
+**Cause.** The wait needed one moment in which no log was being closed, and every member had caught up with every volume's last change of logs. A busy shared log changes several times a second.
 
-**Test.** `lab/reproducers/finds/record/wait_ok_never_succeeds_while_shared_volumes_are_busy.py`, which is expected to fail.
+**Fix.** Only what precedes the check counts.
+
+- The rule that every close counts against a check is gone. A close that is under way at the check marks its log as one that a server may lack, and that mark ends with the log.
+- Members must catch up with a change of logs only if the old log had that mark. Any other change is like a commit, which was never waited for.
+- For a check, a member that has been whole since may lack later parts. Damage still counts, since it takes back the member's claim to have been whole.
+
+**An attempt that failed.** The records that members must have were first taken when the check began, and the closes when all servers had answered. A close that ended in between was missed. Both are now taken at the later moment.
+
+**Cost.** A close that is under way at a check shows as `degraded` to everybody, until it ends.
+
+**Tests.** `a_check_ends_while_shared_logs_are_closed_all_the_time`, `routine_closes_neither_degrade_the_health_nor_keep_a_server_from_stopping` and `a_check_ends_beside_a_member_that_always_lacks_the_latest_part`.
+`a_check_waits_for_the_close_of_a_detached_volume` and `a_check_covers_a_close_that_ends_before_its_first_answer` guard the rules that were replaced. The finder's script is `wait_ok_never_succeeds_while_shared_volumes_are_busy.py`.
+
+**A changed test.** Drains now end sooner, so `every_original_server_is_drained_and_removed` asked for its first removal before the host's next watch. It now asks once more after 0.1 s, as `server remove` does.

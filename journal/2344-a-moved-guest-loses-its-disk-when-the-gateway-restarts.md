@@ -2,15 +2,10 @@
 
 **Found by** an independent test of the upgrade and the operator's tools, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** A guest was moved with the printed QMP commands. The next restart of its gateway gave it I/O errors (P22, P45, P97).
 
-`a_moved_guest_loses_its_disk_when_the_gateway_restarts.py`
+**Cause.** The page's `blockdev-add` had no `reconnect-delay`, and its test had a copy of the commands. The page also showed only TCP, which an installed gateway lacks, and assumed a disk with a node name, which GUESTS' `-drive` does not give.
 
-- **Kind:** other promise: P22 and P45, after P97. **Trigger:** plain use. Move a guest with the printed QMP commands, and later restart the gateway, as every package update asks.
-- **Cause:** `docs/UPGRADING.md:63`. The `blockdev-add` has no `reconnect-delay`, so the guest silently loses the one that it was started with. GUESTS says always to set it.
-  For the same reason a gateway's restart during the mirror fails the job.
-- **Seen:** 4 of 4. Control (not moved): 0 of 4.
-- **Fix:** add `"reconnect-delay": 86400`, also in `Qemu::add_volume` of `crates/stonework/tests/upgrade.rs`. The script reads the commands from the page.
-  Lines 58 and 64 also show only TCP, which an installed gateway does not have.
+**Fix.** The page has the option, shows the Unix socket, and finds the disk with `query-block`.
 
-**Test.** `lab/reproducers/finds/upgrade/a_moved_guest_loses_its_disk_when_the_gateway_restarts.py`, which is expected to fail.
+**Tests.** `a_guest_moves_as_the_page_says.py`, alone and with `tcp`, and `a_guest_that_keeps_writing_moves_with_a_mirror`. Both take their commands from the page. The script replaces the finder's, and starts a whole QEMU as GUESTS says.

@@ -2,12 +2,12 @@
 
 **Found by** an independent test of the disks, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** With a throttle of 1M, a server that restarted while no manager ran rebuilt at least 12 MiB a second (P70).
 
-`a_rebuild_ignores_the_throttle_without_a_manager.py`
+**Cause.** Only the manager's orders set the limit.
 
-- **Kind:** other promise. **Promise:** P70. **Trigger:** ordinary faults.
-- **Cause:** `crates/member/src/pace.rs:49` starts with no limit, and only orders set one (`crates/member/src/member.rs:234`).
-- **Shown:** 3 of 3, with at least 12 MiB a second at a throttle of 1M. Control: 0 of 3. **Fix:** keep the limit in the standing row.
+**Fix.** The server keeps the last limit in the file `throttle`, beside `enrolment`, and uses that once its first call has failed. Earlier releases ignore the file.
 
-**Test.** `lab/reproducers/finds/disks/a_rebuild_ignores_the_throttle_without_a_manager.py`, which is expected to fail.
+**Cost.** While no manager runs, a restart no longer lifts a limit. Deleting the file before the start does.
+
+**Tests.** `a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow`, and the finder's `a_rebuild_ignores_the_throttle_without_a_manager.py`.

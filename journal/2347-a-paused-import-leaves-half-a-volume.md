@@ -2,13 +2,14 @@
 
 **Found by** an independent test of the clients, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** After Ctrl-Z the manager removed the silent node, and the import failed. Half the image stayed under the volume's name, detached, where a guest could boot it (P107). So it did after `kill -9`, and after Ctrl-C while the manager was down.
 
-- **Kind:** other promise. **Promise:** P107.
-- **Script:** `a_paused_import_leaves_half_a_volume.py`.
-- **Trigger:** an ordinary fault, such as Ctrl-Z. No other command touches the volume, which is then detached and can be booted. The command does say that it holds only a part.
-- **Cause:** the manager has removed the silent node. With no attachment left, the import takes the volume for its own only in generation 1, which its own opening has ended (`crates/stonework/src/image/import.rs:146`, `170-174`).
-- **Shown:** 3 of 3. **Control** (2 s): 0 of 3.
-- **Fix:** go by the volume's last writer, and not by its generation. Seen once as well: Ctrl-C while the manager is down leaves the volume, since the deletion is tried only once (line 177).
+**Cause.** The volume had its name from the start. A failed import had to guess from generations whether another command had used it meanwhile, and tried the deletion once.
 
-**Test.** `lab/reproducers/finds/clients/a_paused_import_leaves_half_a_volume.py`, which is expected to fail.
+**Fix.** The import fills `unfinished-NAME-…`, and renames it when it is whole, as `upgrade` does. The guess is gone, since no other command comes by that name unawares. The deletion waits 15 s for a manager.
+
+**Not chosen.** The manager could delete the volume with its silent node, as it does a temporary snapshot. But a manager on an old copy would then destroy data unasked. A fixed name would let the next import delete the leftover, and also an admin's volume of that name.
+
+**Cost.** The end of an import needs the manager, and waits five minutes for it. Of two imports under one name, the second fails only at its end. A killed import leaves its unfinished volume for the admin to delete.
+
+**Tests.** `an_import_that_has_lost_its_attachment_or_its_manager_removes_its_volume`, `a_copy_that_is_interrupted_or_killed…`, `a_failed_import_deletes_no_volume_that_another_command_has_filled`, and the finder's `a_paused_import_leaves_half_a_volume.py`.

@@ -2,13 +2,10 @@
 
 **Found by** an independent test of the upgrade and the operator's tools, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** At a logout, `nohup stonework upgrade` deleted the volume in progress, and reported it as failed. `import`, `export` and `dev up` ended too.
 
-`an_upgrade_under_nohup_fails_at_logout.py`
+**Cause.** They handled SIGHUP even where it was inherited as ignored, and so does the command of 0.1 that `upgrade` runs.
 
-- **Kind:** a nuisance, which breaks no numbered promise. **Trigger:** plain use. The volume in progress is deleted and reported as failed.
-- **Cause:** `crates/stonework/src/image/command.rs:145` handles SIGHUP even where it was inherited as ignored. That code also runs every `import` and `export`, and `crates/stonework/src/dev.rs:140` does the same.
-- **Seen:** 3 of 3. Control: 0 of 3.
-- **Fix:** leave an ignored signal ignored.
+**Fix.** One function sets all handlers, and leaves an ignored SIGHUP ignored. `upgrade` blocks SIGHUP and SIGINT in the commands that it runs, which get SIGTERM if it dies.
 
-**Test.** `lab/reproducers/finds/upgrade/an_upgrade_under_nohup_fails_at_logout.py`, which is expected to fail.
+**Tests.** `a_copy_under_nohup_outlasts_a_logout`, and the finder's `an_upgrade_under_nohup_fails_at_logout.py`.

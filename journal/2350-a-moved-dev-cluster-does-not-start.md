@@ -2,13 +2,10 @@
 
 **Found by** an independent test of the upgrade and the operator's tools, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal. Paths and lines are those of `next/` at 04c87562.
+**How it showed.** `vol0` was detached, and the directory copied. `dev up` said to run `manager confirm`, and had just stopped the manager again (P114). It also failed for good after `revoke gateway-0`.
 
-`a_moved_dev_cluster_does_not_start.py`
+**Cause.** The manager of a copy doubts all names, so it refused the attachment, and a failed `dev up` stops what it has started.
 
-- **Kind:** other promise: P114. **Trigger:** plain use. `vol0` is detached, as after an import or export, and the directory is copied. `dev up` says to run `manager confirm`, but has just stopped the manager again.
-- **Cause:** the attachment at `crates/dev/src/cluster.rs:381` is refused for the doubted name, and `:342` then stops all nodes.
-- **Seen:** 3 of 3. Control: 0 of 3.
-- **Fix:** let `dev up` confirm its own volume, or leave the nodes running. The same line fails `dev up` after `revoke gateway-0`.
+**Fix.** `dev up` confirms the name of its own volume before it attaches that, and only to gateways that are still registered.
 
-**Test.** `lab/reproducers/finds/upgrade/a_moved_dev_cluster_does_not_start.py`, which is expected to fail.
+**Tests.** The finder's `a_moved_dev_cluster_does_not_start.py`, and the same with `revoked`.
