@@ -11,9 +11,9 @@ use crate::world::*;
 fn with_missed_write() -> World {
     let mut world = World::with_volume(6);
     world.wait_ok();
-    world.run(SECOND / 100);
     world.servers[0].is_deaf = true;
     world.write(A, "v", MIB, MIB, 2).unwrap();
+    world.run(SECOND / 1000);
     world.servers[0].is_deaf = false;
     assert!(world.stored_parts(0) < world.stored_parts(1));
     world
