@@ -26,9 +26,9 @@ That is linearizable, since the dead write never ended. But a cluster file syste
 **Cost.** The data protocol changes. A write that meets another in flight checks two signatures. A read that meets a write in flight takes up to two more rounds. One that meets a dead or stalled writer's entry at two members waits a second and a close, or four seconds with no manager.
 A story that demanded such a read at once now allows two seconds.
 
-**What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives, even on the survivor's write. By reading, a liar can also hide an entry that no correct member encloses, as in a block status or a large read of many tiny entries.
+**What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives, even on the survivor's write.
 For late entries, an untried cure is a deadline on each member's own clock, which the first round would hand out.
 
 **Tests.** `dead_sharers::` in the simulator, with the mutants `ignores_signed_times`, `never_wary` and `few_deniers`, and `a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`.
 A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read, so it has a story of its own, and random seeds no longer have to catch it.
-`few_times` and `low_time` need a timestamp far ahead, and `low_candidate` also ignores signed entries. Entries 2464 to 2467 tell what this fix broke.
+`few_times` and `low_time` need a timestamp far ahead, and `low_candidate` also ignores signed entries. Entries 2464 to 2467 tell what this fix broke, and 2620 and 2621 what it missed.

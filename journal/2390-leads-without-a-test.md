@@ -4,7 +4,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
-| A liar and a late member may hide a dead sharer's entry from block status and large reads, whose answers do not enclose it. A liar may replay signed entries of older logs. | 2302 |
 | Seen with a change that was taken back: three disks that were put back never finished rebuilding. That may be a bug which other timing shows too. | 2402 |
 | With a slow clock, blank disks that report first may still vote if the manager is on a copy or a snapshot, or if a liar hides the term. | 2401 |
 | A failed `snap rm` may take effect after a rollback of the manager and the restore of an older back-up. Seen once: so did a failed `delete` that 0.2.0's restore had left on a server. | 2403 |

@@ -333,3 +333,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2680](2680-ok-while-a-programs-calls-hang.md) | The health was `ok` while the calls of a program that uses the library hung |
 | [2681](2681-small-things-for-the-operator.md) | Small things that misled an operator |
 | [2682](2682-five-bugs-of-the-first-engine.md) | Five bugs of the first engine, tried on the second |
+| [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
+| [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |

@@ -70,6 +70,8 @@ pub(crate) struct Counted {
     pub fragments: Vec<Fragment>,
     /// That of a shared entry, if its [`Tally`] has checked one.
     pub author: Option<Author>,
+    /// Whether q members have told a reader that they have it, so that it needs no write-back.
+    pub is_stored: bool,
 }
 
 /// The fragments of one entry that have been gathered.
@@ -147,10 +149,38 @@ impl Inquiry<'_> {
             };
             match taken {
                 Ok(None) => poll.answers += self.weight(answer.index),
-                Ok(counted) => return Ok(counted),
+                Ok(Some(counted)) => {
+                    let is_stored = self.is_stored(&mut poll, tally).await;
+                    return Ok(Some(Counted {
+                        is_stored,
+                        ..counted
+                    }));
+                }
                 Err(misbehaviour) => self.reject(&mut poll, answer.server, misbehaviour),
             }
         }
+    }
+
+    /// Whether q members have an entry that has just been found to count. One that was in flight a round ago usually
+    /// has arrived by now. A liar's word is worth as much here as its acknowledgement of a write-back would be.
+    async fn is_stored(&self, poll: &mut Poll, tally: &mut Tally) -> bool {
+        let Asker::Reader(patience) = self.asker else {
+            return false;
+        };
+        let needed = self.code().quorum() - usize::from(mutant!(few_keepers));
+        let the_rest = async {
+            while tally.holders < needed && tally.deniers <= self.code().faults() {
+                match poll.round.next().await.result {
+                    Ok(Reply::Replica(_)) => tally.holders += 1,
+                    Ok(_) => tally.deniers += 1,
+                    Err(_) => {}
+                }
+            }
+        };
+        let context = self.session.context();
+        let taken = context.now() - poll.asked_at;
+        (context.timeout(taken.max(patience).min(READERS_SLACK), the_rest)).await;
+        tally.holders >= needed
     }
 
     /// Takes what the member at `position` has of a shared entry, and gives the entry once it counts.
@@ -199,6 +229,7 @@ impl Inquiry<'_> {
             payload,
             fragments: std::mem::take(&mut tally.fragments),
             author: tally.author.take(),
+            is_stored: false,
         }))
     }
 

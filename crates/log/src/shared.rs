@@ -36,6 +36,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// further ahead. Members compare timestamps with nanoseconds, so a liar can delay a write by a millisecond.
 const MAX_LEAD: u64 = 1 << 20;
 
+/// A signed timestamp does not tell its log, so a lying member can show a writer any that an older log has had. Counting
+/// never gets this far, and every clock has passed it, so a timestamp up to this one is believed whatever its lead.
+const MAX_COUNTED_TIME: u64 = 1 << 48;
+
 /// The acknowledgements of one entry, each with its member's position.
 type Acknowledgements = Vec<(Position, Vec<Tag>)>;
 
@@ -44,7 +48,7 @@ pub(crate) struct State {
     /// A record in which the log is open.
     pub volume: Verified<Volume>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
-    /// The latest attachment of which a read has found an entry.
+    /// The latest attachment that is known: the client's own, or one of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
     /// How many logs in a row before this one the client has had closed for a doubt, and whether this one too.
     pub doubted_logs: Cell<u32>,
@@ -62,11 +66,12 @@ impl SharedLog {
     /// For the log of the session's record, which is shared.
     pub fn new(session: &Session) -> Self {
         assert!(session.volume().is_shared());
+        let own = session.credentials().grant.as_ref().map(|it| it.attachment);
         Self(Rc::new(State {
             session: session.clone(),
             volume: session.volume(),
             unsent_tags: RefCell::default(),
-            latest_author: Cell::default(),
+            latest_author: Cell::new(own.unwrap_or_default()),
             doubted_logs: Cell::new(0),
             is_doubted: Cell::new(false),
             close_needed_at: Cell::new(None),
@@ -117,6 +122,7 @@ impl SharedLog {
 
     /// Takes over what this client has learned in its last log.
     pub fn follow(&self, last: &Self) {
+        (self.0.latest_author).update(|own| own.max(last.0.latest_author.get()));
         if last.0.is_doubted.get() {
             (self.0.doubted_logs).set(last.0.doubted_logs.get().saturating_add(1));
         }
@@ -157,10 +163,12 @@ impl SharedLog {
         mutant!(low_time => let rank = code.data());
         let ended = times[rank].0;
         mutant!(ignores_signed_times => return ended.saturating_add(1));
+        let limit = ended.saturating_add(MAX_LEAD).max(MAX_COUNTED_TIME);
+        mutant!(lead_only => let limit = ended.saturating_add(MAX_LEAD));
         let is_believed = |number: u64, &(digest, ref author): &(_, Author)| {
             let name = EntryName { number, digest };
             number > ended
-                && (number - ended <= MAX_LEAD || mutant!(any_signed_time))
+                && (number <= limit || mutant!(any_signed_time))
                 && replica::is_signed(&self.0.session, self.volume(), author, name)
         };
         let believed = (times.iter())

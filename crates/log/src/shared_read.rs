@@ -9,19 +9,22 @@
 //! lies below it. One correct member of the quorum has any such entry. So a *wary* reader takes the highest signed
 //! entry as its candidate, and passes over one only if q members deny it. Any other is *in doubt*. The reader
 //! asks about that until its writer has stored it, or else has the log closed, which decides it for good.
+//!
+//! An answer encloses only some of its entries, so the signature may be missing. One more answer then shows whether
+//! the entry could count, since f+1 of those would name it. Without that answer the reader believes the name.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stonework_map::{AttachmentId, LogCode, LogId, Misbehaviour, Position, ServerId};
+use stonework_map::{AttachmentId, LogCode, LogId, Misbehaviour, Position, ServerId, Volume};
 use stonework_mutant::mutant;
 use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply};
 
-use crate::decide::{Asker, Counted, Inquiry, Overtaken, Tally};
+use crate::decide::{Asker, Counted, Inquiry, Overtaken, Poll, Tally};
 use crate::{SharedLog, replica};
 
 /// How long a reader first waits for a quorum after a member has said `Collected`. It doubles with each
@@ -158,14 +161,31 @@ impl Attempt<'_> {
 
     /// Gives the questions that are left, and the round trips.
     async fn step(&self, (sectors, below): Question) -> Result<(Vec<Question>, u32), Overtaken> {
-        let witnesses = self.ask(sectors.clone(), below).await?;
-        let sectors = sectors.start..sectors.end.min(self.end.get());
-        let mut checked = BTreeMap::new();
-        let is_signed = |named: &Named| {
-            let check = || self.is_signed(named, &witnesses);
-            self.wariness.is_some() && *checked.entry(*named).or_insert_with(check)
-        };
-        let candidates = candidates(self.inquiry.code(), &witnesses, sectors, is_signed);
+        let question = self.log.body(Ask::Highest {
+            sectors: sectors.clone(),
+            below,
+            wants_data: self.wants_data,
+        });
+        let (mut poll, mut witnesses) = (self.inquiry.ask_all(question), Vec::new());
+        (self.hear(&mut poll, (&sectors, below), &mut witnesses, 0)).await?;
+        let mut found = self.candidates(&witnesses, &sectors);
+        if !found.unproven.is_empty() {
+            (self.hear(&mut poll, (&sectors, below), &mut witnesses, 1)).await?;
+            found = self.candidates(&witnesses, &sectors);
+        }
+        drop(poll);
+
+        let mut candidates = found.sectors;
+        if !self.wants_data {
+            // A status may say of any sector that it has data, which spares a descent below each invention.
+            for mut named in found.unproven {
+                let runs = candidates.remove(&named).unwrap_or_default();
+                (named.sectors.start, named.sectors.end) =
+                    (runs[0].start, runs[runs.len() - 1].end);
+                named.sectors.is_trim = false;
+                self.entries.borrow_mut().insert(named, Bytes::new());
+            }
+        }
         let settle = |&candidate| self.settle(candidate, &witnesses, below.is_some());
         let verdicts = try_join_all(candidates.keys().map(settle)).await?;
 
@@ -179,17 +199,15 @@ impl Attempt<'_> {
         Ok((questions, 1 + most_rounds))
     }
 
-    async fn ask(
+    /// Takes the answers that are needed, and waits a moment for so many `extra` ones.
+    async fn hear(
         &self,
-        sectors: Range<u64>,
-        below: Option<Named>,
-    ) -> Result<Vec<Witness>, Overtaken> {
+        poll: &mut Poll,
+        (sectors, below): (&Range<u64>, Option<Named>),
+        witnesses: &mut Vec<Witness>,
+        extra: usize,
+    ) -> Result<(), Overtaken> {
         let (inquiry, code) = (&self.inquiry, self.inquiry.code());
-        let mut poll = inquiry.ask_all(self.log.body(Ask::Highest {
-            sectors: sectors.clone(),
-            below,
-            wants_data: self.wants_data,
-        }));
         // A log without room has no entries, so the answers need only show that it is still open.
         let needed = match inquiry.volume.log.quota_bytes {
             0 => code.witnesses() - usize::from(mutant!(few_empty_witnesses)),
@@ -197,8 +215,9 @@ impl Attempt<'_> {
         };
         let least_end = sectors.end.min(sectors.start + Ask::MAX_RUNS as u64);
 
-        let mut witnesses = Vec::with_capacity(needed);
-        while let Some(answer) = inquiry.next(&mut poll, needed, false).await? {
+        while witnesses.len() < needed + extra
+            && let Some(answer) = inquiry.next(poll, needed, true).await?
+        {
             match answer.result {
                 Ok(Reply::Highest {
                     named,
@@ -215,15 +234,35 @@ impl Attempt<'_> {
                         position: answer.index as Position,
                         server: answer.server,
                         named,
-                        enclosed: unpack(code, enclosed, answer.payload),
+                        enclosed: unpack(inquiry.volume, enclosed, answer.payload),
                     });
                     poll.answers += 1;
                 }
-                Ok(_) => inquiry.reject(&mut poll, answer.server, Misbehaviour::Malformed),
+                Ok(_) => inquiry.reject(poll, answer.server, Misbehaviour::Malformed),
                 Err(_) => {}
             }
         }
-        Ok(witnesses)
+        Ok(())
+    }
+
+    fn candidates(&self, witnesses: &[Witness], sectors: &Range<u64>) -> Candidates {
+        let (code, mut checked) = (self.inquiry.code(), BTreeMap::new());
+        let is_signed = |named: &Named| {
+            let check = || self.is_signed(named, witnesses);
+            self.wariness.is_some() && *checked.entry(*named).or_insert_with(check)
+        };
+        let believes_names = self.wariness.is_some()
+            && witnesses.len() == code.quorum()
+            && self.log.volume().log.quota_bytes > 0
+            && !self.is_close_overdue()
+            && !mutant!(needs_enclosure);
+        let sectors = sectors.start..sectors.end.min(self.end.get());
+        candidates(code, witnesses, sectors, is_signed, believes_names)
+    }
+
+    fn is_close_overdue(&self) -> bool {
+        let now = self.inquiry.session.context().now();
+        (self.log.0.close_needed_at.get()).is_some_and(|since| now >= since + MAX_WAIT_FOR_CLOSE)
     }
 
     /// Whether the candidate counts, in which case q members now have it; and the round trips.
@@ -257,7 +296,7 @@ impl Attempt<'_> {
         if let Some(author) = &counted.author {
             self.require_known(author)?;
         }
-        if !is_agreed && !mutant!(no_write_back) {
+        if !is_agreed && !counted.is_stored && !mutant!(no_write_back) {
             self.log.write_back(&counted).await;
             rounds += 1;
         }
@@ -282,9 +321,8 @@ impl Attempt<'_> {
                 .decide(&mut tally, question)
                 .await?;
             rounds += 1;
-            let is_close_overdue = (self.log.0.close_needed_at.get())
-                .is_some_and(|since| context.now() >= since + MAX_WAIT_FOR_CLOSE);
-            let is_in_doubt = counted.is_none() && !tally.is_refuted(code) && !is_close_overdue;
+            let is_in_doubt =
+                counted.is_none() && !tally.is_refuted(code) && !self.is_close_overdue();
             if !(is_in_doubt && self.note_doubt()) {
                 return Ok((counted, rounds));
             }
@@ -341,30 +379,39 @@ impl Attempt<'_> {
     }
 }
 
-/// The enclosed replicas with their fragments, as far as they are well formed.
+/// The enclosed replicas with their fragments, as far as they are well formed and of the record's log.
 fn unpack(
-    code: LogCode,
+    volume: &Volume,
     replicas: Vec<Replica>,
     mut payload: Bytes,
 ) -> BTreeMap<Named, (Replica, Bytes)> {
     let with_fragments = |replica: Replica| {
         let (named, length) = (
-            replica::named(&replica)?,
-            replica::fragments_bytes(code, &replica),
+            replica::named(&replica).filter(|_| replica.header.log == volume.log.id)?,
+            replica::fragments_bytes(volume.code.log(), &replica),
         );
         (length <= payload.len()).then(|| (named, (replica, payload.split_to(length))))
     };
     replicas.into_iter().map_while(with_fragments).collect()
 }
 
-/// Each entry that is the candidate of some of the sectors, with those sectors. That is the (f+1)-th highest, which
-/// liars cannot raise above what a correct member has, unless a higher one is signed.
+#[derive(Default)]
+struct Candidates {
+    /// Each entry that is the candidate of some of the sectors, with those sectors.
+    sectors: BTreeMap<Named, Vec<Range<u64>>>,
+    /// Those of them that may be inventions.
+    unproven: BTreeSet<Named>,
+}
+
+/// A sector's candidate is the (f+1)-th highest, which liars cannot raise above what a correct member has, unless a
+/// higher one is signed. Of q witnesses only f need name an entry that can count, so `believes_names` takes the f-th.
 fn candidates(
     code: LogCode,
     witnesses: &[Witness],
     sectors: Range<u64>,
     mut is_signed: impl FnMut(&Named) -> bool,
-) -> BTreeMap<Named, Vec<Range<u64>>> {
+    believes_names: bool,
+) -> Candidates {
     let rank = code.faults();
     mutant!(highest_candidate => let rank = 0);
     mutant!(low_candidate => let rank = code.data());
@@ -384,15 +431,20 @@ fn candidates(
     cuts.sort_unstable();
     cuts.dedup();
 
-    let mut candidates = BTreeMap::<_, Vec<Range<u64>>>::new();
+    let mut candidates = Candidates::default();
     for &[start, end] in cuts.array_windows() {
         let mut highest: Vec<_> = claims.iter().filter_map(|tops| tops.at(start)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         let vouched = highest.get(rank).copied();
+        let named = highest.get(code.faults() - 1).copied();
         let mut higher = highest.into_iter().take_while(|&it| Some(it) > vouched);
         let signed = higher.find(|it| is_signed(it) && !mutant!(low_candidate));
-        if let Some(&candidate) = signed.or(vouched) {
-            let runs = candidates.entry(candidate).or_default();
+        let proven = signed.or(vouched);
+        let unproven =
+            named.filter(|_| believes_names && named > proven && !mutant!(low_candidate));
+        candidates.unproven.extend(unproven);
+        if let Some(&candidate) = unproven.or(proven) {
+            let runs = candidates.sectors.entry(candidate).or_default();
             match runs.last_mut() {
                 Some(last) if last.end == start => last.end = end,
                 _ => runs.push(start..end),

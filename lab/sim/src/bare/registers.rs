@@ -210,9 +210,12 @@ pub fn write_after_a_leap(run: &mut Run) {
     let [writer, reader] = writers(run);
     run.miss(None, Site::Append, Run::back);
     let liar = run.story.join_lying(Role::Writer);
+    for server in run.line.concat() {
+        run.story.world.advance_clock(ServerId(server));
+    }
     let write = FalseWrite {
         reaches: run.story.positions(run.line.concat()),
-        ..FalseWrite::new(0..8, 1 << 25)
+        ..FalseWrite::new(0..8, 1 << 49)
     };
     run.story.write_falsely(liar, write);
     run.story.read(reader, 0);

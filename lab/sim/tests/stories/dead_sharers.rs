@@ -1,7 +1,7 @@
 //! A cluster file system powers a host off, and replays its journal from another. What the survivor then reads
 //! must stay, and what it writes must win, wherever the dead host's last writes have got to.
 
-use stonework_lab_sim::{Action, FalseWrite, Lie, NodeId, Site, Story};
+use stonework_lab_sim::{Action, Call, FalseWrite, Lie, NodeId, Site, Story};
 use stonework_map::ServerId;
 use stonework_volume::Role;
 
@@ -62,6 +62,70 @@ fn the_survivor_of_a_dead_sharer_reads_nothing_on_four_names() {
         story.hold_for(survivor, Site::Name, [1, 2]);
         story.read(survivor, 0);
         story.world.reform(ServerId(0));
+        close(story);
+    });
+}
+
+/// The dead host's write of a hole has reached members 0 to 2. The first answers late, and the second hides it.
+/// The blocks before it have many entries that overlap.
+fn beside_a_hidden_entry(block: u64, look: impl Fn(&mut Story, NodeId) -> Call) {
+    let mut setup = Story::setup();
+    // The log is then large enough for those entries.
+    setup.tuning.commit_blocks = setup.blocks;
+    Story::tell_with(setup, |story| {
+        let [dead, survivor] = story.writers();
+        for sector in 0..block * 8 {
+            let write = story.patch(survivor, sector..block * 8);
+            story.must_succeed(write);
+        }
+        story.hold_for(dead, Site::Append, 3..6);
+        story.write(dead, block);
+        story.power_off(dead);
+
+        story.corrupt(1, Lie::Deny);
+        let unheard = story.hold_for(survivor, Site::Name, [0]);
+        let call = look(story, survivor);
+        story.wait(1);
+        story.world.reform(ServerId(1));
+        story.go(unheard);
+        assert!(story.must_end(call));
+
+        let read = story.read(survivor, block);
+        assert!(story.must_end(read));
+    });
+}
+
+#[test]
+fn a_hole_that_the_survivor_of_a_dead_sharer_is_told_of_stays() {
+    beside_a_hidden_entry(0, |story, survivor| story.world.status(survivor, 0..4));
+}
+
+#[test]
+fn what_a_survivor_reads_behind_more_entries_than_an_answer_encloses_stays() {
+    beside_a_hidden_entry(4, |story, survivor| story.world.read(survivor, 0..40));
+}
+
+/// A signed timestamp does not say of which log it is. So this one stands for any that member 1 has kept from an
+/// older log, and shows only to the host that dies.
+#[test]
+fn a_replayed_timestamp_does_not_lift_a_dead_sharer_beyond_its_survivor() {
+    Story::tell(|story| {
+        let [dead, survivor] = story.writers();
+        let author = story.join_lying(Role::Writer);
+        let old = FalseWrite {
+            reaches: story.positions([1]),
+            ..FalseWrite::new(8..16, 1 << 20)
+        };
+        story.write_falsely(author, old);
+        story.hold_for(dead, Site::Name, [5]);
+        story.hold_for(dead, Site::Append, 3..6);
+        story.write(dead, 0);
+        story.power_off(dead);
+
+        story.corrupt(1, Lie::Deny);
+        let write = story.write(survivor, 0);
+        story.must_succeed(write);
+        story.world.reform(ServerId(1));
         close(story);
     });
 }

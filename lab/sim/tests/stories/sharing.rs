@@ -91,7 +91,8 @@ fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
             story.corrupt(0, Lie::Deny);
             story.hold(Site::Append, [5]);
             let liar = story.join_lying(Role::Writer);
-            story.write_falsely(liar, FalseWrite::new(0..8, 1 << 25));
+            (0..6).for_each(|it| _ = story.world.advance_clock(ServerId(it)));
+            story.write_falsely(liar, FalseWrite::new(0..8, 1 << 49));
             assert!(story.read(reader, 0).is_done());
             story.hold_for(writer, Site::Name, unheard.clone());
             story.write(writer, 0);
@@ -174,6 +175,25 @@ fn a_reader_returns_an_entry_only_once_five_members_have_it() {
         story.hold(Site::Append, [4, 5]);
         story.write(writer, 0);
         read_without(story, first, [5]);
+
+        story.corrupt(0, Lie::Deny);
+        read_without(story, second, [3]);
+        story.world.kill(writer);
+        close_without(story, 3);
+    });
+}
+
+#[test]
+fn a_fetched_entry_needs_no_write_back_only_if_five_members_have_it() {
+    Story::tell(|story| {
+        let [writer, first, second] = story.writers();
+        let late = story.hold_for(writer, Site::Append, 2..4);
+        story.hold(Site::Append, [4, 5]);
+        story.write(writer, 0);
+        let fetches = story.hold_for(first, Site::Fetch, 0..6);
+        story.read(first, 0);
+        story.go(late);
+        story.go(fetches);
 
         story.corrupt(0, Lie::Deny);
         read_without(story, second, [3]);

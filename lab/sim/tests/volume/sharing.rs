@@ -51,6 +51,23 @@ fn a_read_takes_one_round_whether_the_log_has_the_block_or_not() {
 }
 
 #[test]
+fn a_read_that_meets_a_write_in_flight_takes_two_rounds() {
+    Story::tell(|story| {
+        let [writer, reader] = story.writers();
+        story.hold_for(writer, Site::Append, [5]);
+        story.hold_for(reader, Site::Name, [4]);
+        let late = story.hold_for(writer, Site::Append, 1..5);
+        story.write(writer, 0);
+        let fetches = story.hold_for(reader, Site::Fetch, 0..6);
+        let read = story.read(reader, 0);
+        story.go(late);
+        story.go(fetches);
+        until_ended(story, std::slice::from_ref(&read));
+        assert_eq!(rounds(&read), 2);
+    });
+}
+
+#[test]
 fn a_standby_leaves_the_holder_in_sole_mode_until_it_reads() {
     Story::tell(|story| {
         let holder = story.join(Role::Writer);
