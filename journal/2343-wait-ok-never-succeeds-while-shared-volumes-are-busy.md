@@ -16,7 +16,7 @@
 
 **Cost.** A close that is under way at a check shows as `degraded` to everybody, until it ends.
 
-**Tests.** `a_check_ends_while_shared_logs_are_closed_all_the_time`, `routine_closes_neither_degrade_the_health_nor_keep_a_server_from_stopping` and `a_check_ends_beside_a_member_that_always_lacks_the_latest_part`.
+**Tests.** `routine_closes_hold_up_neither_a_check_nor_a_stop_and_leave_the_health_ok` and `a_check_ends_beside_a_member_that_always_lacks_the_latest_part`.
 `a_check_waits_for_the_close_of_a_detached_volume` and `a_check_covers_a_close_that_ends_before_its_first_answer` guard the rules that were replaced. The finder's script is `wait_ok_never_succeeds_while_shared_volumes_are_busy.py`.
 
 **A changed test.** Drains now end sooner, so `every_original_server_is_drained_and_removed` asked for its first removal before the host's next watch. It now asks once more after 0.1 s, as `server remove` does.

@@ -11,3 +11,4 @@
 **Cost.** While no manager runs, a restart no longer lifts a limit. Deleting the file before the start does.
 
 **Tests.** `a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow`, and the finder's `a_rebuild_ignores_the_throttle_without_a_manager.py`.
+The former used to end early, with no assertion, if the server had logged a failed call, and so passed without the fix. That way out is gone.

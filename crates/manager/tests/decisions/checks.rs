@@ -1,9 +1,9 @@
 //! What an admin asks before stopping servers: `status --wait-ok` and `server can-stop`.
 
-use std::time::Duration;
-
 use stonework_control::Health;
 use stonework_control::message::{AdminRequest, Reply};
+use stonework_task::Task;
+use stonework_volume::Request;
 
 use crate::world::*;
 
@@ -66,10 +66,10 @@ fn a_check_waits_for_the_close_of_a_detached_volume() {
     assert!((0..6).all(|index| world.is_whole(index)));
 }
 
-/// Sharers keep filling the logs of some volumes, so that one of those is always being closed. `ask` is
-/// called between their writes until it says yes. Returns how long that took.
-fn beside_busy_sharers(mut ask: impl FnMut(&mut World) -> bool) -> Duration {
-    const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+/// Sharers keep filling the logs of some volumes, so that one of those is nearly always being closed.
+#[test]
+fn routine_closes_hold_up_neither_a_check_nor_a_stop_and_leave_the_health_ok() {
+    const NAMES: [&str; 4] = ["a", "b", "c", "d"];
     let mut world = World::new(6);
     for name in NAMES {
         world.create(name, 4 * MIB).unwrap();
@@ -78,40 +78,28 @@ fn beside_busy_sharers(mut ask: impl FnMut(&mut World) -> bool) -> Duration {
     }
     (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 50);
 
-    let (began, mut writes) = (world.now + 2 * SECOND, NAMES.map(|_| None));
-    for round in 0u64.. {
+    let (mut check, mut writes, mut closes) = (0, NAMES.map(|_| None::<Task<_>>), 0);
+    for round in 0..400 {
         for ((name, write), units) in NAMES.iter().zip(&mut writes).zip(3..) {
-            if write.as_ref().is_none_or(stonework_task::Task::is_finished) {
+            if write.as_ref().is_none_or(Task::is_finished) {
                 let (offset, data) = (round % 4 * MIB, vec![round as u8; units << 16].into());
-                let request = stonework_volume::Request::Write { offset, data };
-                *write = Some(world.request(A, name, request));
+                *write = Some(world.request(A, name, Request::Write { offset, data }));
             }
         }
         world.run(SECOND / 100);
-        if world.now >= began && (ask(&mut world) || world.now > began + 10 * SECOND) {
-            break;
+
+        if round == 100 {
+            check = world.start_check();
+        } else if round >= 250 {
+            closes += u32::from(world.record("d").log.is_fenced);
+            assert_eq!(world.status_since(check).reasons, [""; 0]);
+            assert_eq!(world.status().reasons, [""; 0]);
+            assert_eq!(blockers(&mut world, "s0"), [""; 0]);
+        } else if round > 100 {
+            world.status_since(check);
         }
     }
-    world.now - began
-}
-
-#[test]
-fn a_check_ends_while_shared_logs_are_closed_all_the_time() {
-    let mut check = None;
-    let time = beside_busy_sharers(|world| {
-        let check = *check.get_or_insert_with(|| world.start_check());
-        world.status_since(check).health == Health::Ok
-    });
-    assert!(time < 5 * SECOND, "{time:?}");
-}
-
-#[test]
-fn routine_closes_neither_degrade_the_health_nor_keep_a_server_from_stopping() {
-    beside_busy_sharers(|world| {
-        assert_eq!(world.status().reasons, [""; 0]);
-        assert_eq!(blockers(world, "s0"), [""; 0]);
-        false
-    });
+    assert!(closes > 0);
 }
 
 /// Each of the member's reports falls between a commit and the arrival of its last part.

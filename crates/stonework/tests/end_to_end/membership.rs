@@ -464,10 +464,6 @@ fn a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow() {
 
     let rebuilt_bytes = || metric(server, "server_rebuilt_bytes_total") as u64;
     eventually("it is rebuilding again", || rebuilt_bytes() > 0);
-    if server.log_tail(100).contains("serving without the manager") {
-        // The machine is so busy that the server's call has timed out, which is the next case.
-        return;
-    }
     // The throttle lets the first segment's column through at once, and that has up to a mebibyte.
     assert!(rebuilt_bytes() < 4 * MIB);
 
