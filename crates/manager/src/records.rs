@@ -20,6 +20,7 @@
 //! A check may miss a proposal that few members have, and a later term may find it, long after its command
 //! has failed. So a recovery *uses up* each volume's next revision, with a record that changes nothing. And a
 //! deletion or a rollback follows a fence of its own, by which any state that lacks the wish begins a recovery.
+//! A snapshot's deletion must not stop the guest, so it follows a *notice*: a record that changes nothing.
 //!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
@@ -31,8 +32,8 @@ use std::time::{Duration, Instant};
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
 use stonework_map::{
-    Afterwards, Commit, Generation, GoodSignatures, Grants, LostMembers, Mode, Petition, PublicKey,
-    User, Volume, VolumeId,
+    Afterwards, Commit, Generation, GoodSignatures, Grants, LostMembers, Mode, Petition, PinId,
+    PublicKey, User, Volume, VolumeId,
 };
 use stonework_task::PetitionId;
 
@@ -134,6 +135,8 @@ struct Work {
     queue: VecDeque<Ticket>,
     /// The petitions that wait for something else than their turn, such as space.
     parked: Vec<Ticket>,
+    /// The snapshots that were to be deleted when the last notice was proposed.
+    noticed: Vec<PinId>,
 }
 
 /// What a petition comes to.
@@ -274,6 +277,7 @@ impl Records {
     /// once the log has told whether it took effect.
     pub(crate) fn begin_term(&mut self, steward: PublicKey) {
         for work in self.work.values_mut() {
+            work.noticed.clear();
             if let Stage::Proposing {
                 sender: Some(sender),
                 ..
@@ -335,8 +339,16 @@ impl Records {
             work.stage = parts.propose(next, cause, None);
             return;
         }
+        let entry = &parts.registry.volumes[&id];
+        work.noticed
+            .retain(|it| entry.deleted_snapshots.contains(it));
+        if work.noticed.is_empty() && entry.is_deleting_snapshots() {
+            work.noticed.clone_from(&entry.deleted_snapshots);
+            work.stage = parts.propose(next::copy(&entry.record), Cause::Other, None);
+            return;
+        }
         if let Some(next) = (parts.loss_of_members(id))
-            .or_else(|| parts.registry.change_of_pins(id))
+            .or_else(|| parts.registry.change_of_pins(id, &work.noticed))
             .or_else(|| parts.spreading(id))
         {
             work.stage = parts.propose(next, Cause::Other, None);
@@ -508,6 +520,7 @@ impl Records {
     pub(crate) fn start_again(&mut self, id: VolumeId) {
         if let Some(work) = self.work.get_mut(&id) {
             work.stage = Stage::Free;
+            work.noticed.clear();
         }
         self.due.insert(id);
     }
@@ -580,7 +593,11 @@ impl Parts<'_> {
         let may_turn_epoch =
             entry.is_deleted || entry.has_unknown_grants || !entry.ended_attachments.is_empty();
         let groups = entry.placed_groups();
-        next.size_bytes <= entry.size_bytes
+        let has_cause = entry.is_ahead_of_record()
+            || !entry.deleted_snapshots.is_empty()
+            || !entry.proposed_space.is_empty();
+        (has_cause || *next != next::copy(&entry.record))
+            && next.size_bytes <= entry.size_bytes
             && next.shares.iter().all(|it| groups.contains(&it.group))
             && (next.name == entry.record.name || next.name == entry.name || next.is_remnant())
             && next.grants.fenced.iter().all(has_ended)

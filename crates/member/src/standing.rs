@@ -148,9 +148,10 @@ impl Standing {
         (self.admission.borrow().as_ref()).is_some_and(|it| it.covers(seat, is_from_the_manager))
     }
 
-    /// Whether the server has the disk that it had when it took this seat, as far as the disk can tell.
+    /// Whether the server has the disk that it had when it took this seat. Only an admission tells a disk
+    /// that another has been used since its last run.
     pub fn is_witness(&self, seat: LogSeat) -> bool {
-        self.position() > 0 && self.sound_runs.borrow().contains(seat.start)
+        self.admission.borrow().is_some() && self.sound_runs.borrow().contains(seat.start)
     }
 
     pub fn sound_runs(&self) -> Runs {

@@ -98,8 +98,9 @@ impl Registry {
         }
     }
 
-    /// The next record, if the volume's pins call for one that needs no commit.
-    pub(crate) fn change_of_pins(&self, id: VolumeId) -> Option<Volume> {
+    /// The next record, if the volume's pins call for one that needs no commit. It deletes only snapshots that
+    /// have had their [notice](crate::records).
+    pub(crate) fn change_of_pins(&self, id: VolumeId, noticed: &[PinId]) -> Option<Volume> {
         let (entry, volume) = (&self.volumes[&id], self.volume(id));
         let is_dropped = |pin: &Pin| pin.name.is_empty() && self.may_drop_pin(id, pin);
         let is_committed = volume.is_idle() || volume.is_shared() && volume.log.quota_bytes == 0;
@@ -112,7 +113,7 @@ impl Registry {
         }
 
         let mut next = next::copy(volume);
-        let deleted = (next.pins.iter_mut()).filter(|it| entry.deleted_snapshots.contains(&it.id));
+        let deleted = (next.pins.iter_mut()).filter(|it| noticed.contains(&it.id));
         deleted.for_each(|pin| pin.name.clear());
         next::unpin(&mut next, is_dropped);
         taken

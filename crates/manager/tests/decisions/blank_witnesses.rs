@@ -57,3 +57,40 @@ fn a_restored_manager_follows_an_idle_volume_to_its_new_servers() {
 fn blank_disks_do_not_vouch_for_the_record_in_a_back_up() {
     assert_eq!(read_after_a_restore(true), 1);
 }
+
+/// Each server gets a new disk. The volume's next log is in the back-up, and a snapshot follows it. Five servers
+/// then start on their former disks, and are slow to report.
+#[test]
+fn former_disks_do_not_vouch_for_a_later_log() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    let mut former = Vec::new();
+    for index in 0..6 {
+        world.kill(index);
+        former.push(std::mem::take(&mut world.servers[index].disk));
+        world.start(index);
+        world.run(2 * SECOND);
+        world.wait_ok();
+    }
+    let backup = world.manager.copy();
+    world.snap("v@s");
+
+    (0..6).for_each(|index| world.kill(index));
+    for (index, disk) in former.iter_mut().enumerate().take(5) {
+        std::mem::swap(&mut world.servers[index].disk, disk);
+        world.start(index);
+    }
+    world.start_manager_on(backup, Provenance::Backup);
+    world.hold_heartbeats(5 * SECOND);
+    world.run(10 * SECOND);
+
+    (0..6).for_each(|index| world.kill(index));
+    for (index, disk) in former.iter_mut().enumerate().take(5) {
+        std::mem::swap(&mut world.servers[index].disk, disk);
+    }
+    (0..6).for_each(|index| world.start(index));
+    world.vouch_for("manager");
+    world.run_until(|it| it.resume(false).is_ok());
+    assert_eq!(world.snapshots("v").len(), 1);
+}

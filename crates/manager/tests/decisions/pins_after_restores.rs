@@ -202,3 +202,46 @@ fn an_old_copy_survives_a_rollback_to_a_snapshot_whose_deletion_is_proposed() {
     world.run_until(|it| it.resume(false).is_ok());
     assert_eq!(world.snapshots("image"), []);
 }
+
+/// The deletion reaches one member, which a manager on a snapshot from before hears late.
+#[test]
+fn a_failed_deletion_of_a_snapshot_does_not_take_effect_after_a_rollback_and_a_restore() {
+    for (records_before_the_cut, is_idle) in [(0, true), (1, true), (0, false), (1, false)] {
+        let mut world = World::with_volume(6);
+        world.snap("v@s");
+        if is_idle {
+            world.detach("v");
+        }
+        world.run(5 * SECOND);
+        let (copy, revision) = (world.manager.copy(), world.record("v").revision);
+
+        (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 10);
+        let cut =
+            |world: &mut World| (world.servers[1..].iter_mut()).for_each(|it| it.is_deaf = true);
+        if records_before_the_cut == 0 {
+            cut(&mut world);
+        }
+        world.admin(delete_snapshot("v@s", true)).unwrap();
+        cut(&mut world);
+        world.hold_heartbeats(2 * SECOND);
+        world.run(SECOND);
+        assert_eq!(
+            world.record("v").revision,
+            revision + records_before_the_cut
+        );
+
+        world.servers.iter_mut().for_each(|it| it.is_deaf = false);
+        world.kill(0);
+        world.start_manager_on(copy.clone(), Provenance::Snapshot);
+        world.run(5 * SECOND);
+        world.start(0);
+        world.run_until(|it| it.resume(false).is_ok());
+        let listed = world.snapshots("v");
+
+        world.kill(5);
+        world.start_manager_on(copy, Provenance::Backup);
+        world.run(10 * SECOND);
+        world.resume(true).unwrap();
+        assert_eq!(world.snapshots("v"), listed);
+    }
+}
