@@ -52,8 +52,16 @@ pub(crate) async fn set_tenant(
     (status = NO_CONTENT, description = "There is no such tenant now"),
 ))]
 pub(crate) async fn remove_tenant(caller: Caller, Path(name): Path<String>) -> Result<StatusCode> {
-    let request = TenancyRequest::RemoveTenant { name };
-    deleted(caller.ask(request.into()).await)
+    end_right(&caller, TenancyRequest::RemoveTenant { name }).await
+}
+
+/// The first answer says that the change is made, and the second that the servers have confirmed it.
+async fn end_right(caller: &Caller, request: TenancyRequest) -> Result<StatusCode> {
+    let ask = || caller.ask_until(request.clone().into(), Ok);
+    deleted(match ask().await {
+        Ok(_) => ask().await,
+        refusal => refusal,
+    })
 }
 
 /// List the tokens
@@ -106,8 +114,7 @@ pub(crate) async fn create_token(
     (status = NO_CONTENT, description = "No further request with the token is obeyed"),
 ))]
 pub(crate) async fn revoke_token(caller: Caller, Path(name): Path<String>) -> Result<StatusCode> {
-    let request = TenancyRequest::RevokeToken { name };
-    deleted(caller.ask(request.into()).await)
+    end_right(&caller, TenancyRequest::RevokeToken { name }).await
 }
 
 /// Show the caller's own token

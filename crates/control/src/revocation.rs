@@ -21,6 +21,29 @@ pub struct Revocation {
 impl Revocation {
     /// The most revocations in one message.
     pub const PAGE: usize = 256;
+
+    /// The *trace* of a right that has ended without a key, such as a token. It revokes a key that nobody has.
+    pub fn trace(revision: u64, right: &str) -> Self {
+        Self {
+            revision,
+            key: key_of_trace(revision),
+            name: right.into(),
+            server: None,
+        }
+    }
+
+    /// A trace only shows a manager that its state is old. Any later revocation does that too, and replaces it.
+    pub fn is_trace(&self) -> bool {
+        self.key == key_of_trace(self.revision)
+    }
+}
+
+fn key_of_trace(revision: u64) -> PublicKey {
+    let number = revision.wrapping_sub(1).to_le_bytes();
+    PublicKey(blake3::derive_key(
+        "stonework 1 key of an ended right",
+        &number,
+    ))
 }
 
 impl Record for Revocation {

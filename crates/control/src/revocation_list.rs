@@ -18,9 +18,13 @@ const MAX_OWN: usize = Revocation::PAGE / 2;
 pub struct Revocations(BTreeMap<u64, Verified<Revocation>>);
 
 impl Revocations {
-    /// Keeps a revocation for good.
+    /// Keeps a revocation for good, and a [trace](Revocation::is_trace) until there is a later one.
     pub fn insert(&mut self, revocation: Verified<Revocation>) {
         self.0.insert(revocation.revision, revocation);
+        let before_last = self.0.iter().nth_back(1);
+        if let Some((&revision, _)) = before_last.filter(|(_, it)| it.is_trace()) {
+            self.0.remove(&revision);
+        }
     }
 
     /// Whether the revocation is kept already.

@@ -66,7 +66,7 @@ pub struct Invitation {
 pub struct Joined {
     /// The keys that a server has had, by which it knows its own disk.
     pub former_keys: Vec<PublicKey>,
-    /// After a change of key: why the old key is not yet safely refused. Ask again.
+    /// Why the token, or after a change of key the old key, is not yet safely refused. Ask again.
     pub unconfirmed: Option<Refusal>,
 }
 

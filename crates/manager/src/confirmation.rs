@@ -49,13 +49,6 @@ pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId
             || has_quorum(liveness, volume.code, log_members(volume), has_it))
 }
 
-/// Refuses if the state is from before the change with this idempotency key. Such a state would
-/// confirm the volume's record from before the change.
-pub(crate) fn check_change(registry: &Registry, key: u128) -> Result<(), Refusal> {
-    let is_kept = registry.has_applied(key);
-    is_kept.then_some(()).ok_or_else(|| lost("change"))
-}
-
 /// Refuses unless the volume's record has its name. A record is signed only once the volume's log has
 /// its proposal, so a restored manager finds it.
 pub(crate) fn check_name(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
@@ -132,6 +125,31 @@ pub(crate) struct Revoked<'a> {
 }
 
 impl Revoked<'_> {
+    /// Refuses if the state is from before the change with this idempotency key. Such a state would
+    /// confirm the volume's record, or the revocations, from before the change.
+    pub(crate) fn check_change(self, key: u128) -> Result<(), Refusal> {
+        if !self.registry.has_applied(key) {
+            return Err(lost("change"));
+        }
+        match self.registry.concerns_rights(key) {
+            true => self.check_ended_rights(),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses unless no old state can bring back a right that has ended. Each has left a revocation or a
+    /// trace, and the newest of those is enough to begin a recovery.
+    pub(crate) fn check_ended_rights(self) -> Result<(), Refusal> {
+        self.registry.check_current()?;
+        if self.are_confirmed("", |_| true) {
+            return Ok(());
+        }
+        Err(unconfirmed(
+            "the change is made, but that is not safe yet: too few servers have confirmed it, so a token \
+             or a key that it has ended would be good again if the manager's disk were rolled back now",
+        ))
+    }
+
     /// Refuses unless the key is refused for good.
     pub(crate) fn check_key(self, key: &PublicKey) -> Result<(), Refusal> {
         let registry = self.registry;
@@ -216,13 +234,24 @@ impl Revoked<'_> {
         )))
     }
 
-    /// Refuses unless these revocations are confirmed in every group. A restore may have forgotten
-    /// what their keys have held, so the manager cannot tell which groups matter.
     fn check_revocations(
         self,
         name: &str,
         is_meant: impl Fn(&Revocation) -> bool,
     ) -> Result<(), Refusal> {
+        if self.are_confirmed(name, is_meant) {
+            return Ok(());
+        }
+        Err(unconfirmed(&format!(
+            "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
+             confirmed it, so the key may still work there, and would be good again if the manager's \
+             database were lost now"
+        )))
+    }
+
+    /// Whether these revocations are confirmed in every group. A restore may have forgotten
+    /// what their keys have held, so the manager cannot tell which groups matter.
+    fn are_confirmed(self, name: &str, is_meant: impl Fn(&Revocation) -> bool) -> bool {
         let Self {
             registry,
             liveness,
@@ -233,12 +262,12 @@ impl Revoked<'_> {
             .iter()
             .rfind(|(_, it)| is_meant(it.claim()))
         else {
-            return Ok(());
+            return true;
         };
         let has_it = |id, server: &ServerLiveness| {
             server.revoked_through >= revision && heartbeats.has_sent_revocations(registry, id)
         };
-        let is_confirmed = if registry.groups.is_empty() {
+        if registry.groups.is_empty() {
             // A cluster that is being set up has no quorum, and no volume to guard. A server is stopped
             // for the change of its own key.
             let others =
@@ -249,15 +278,7 @@ impl Revoked<'_> {
         } else {
             (registry.all_groups())
                 .all(|group| has_quorum(liveness, group.code, members(group), has_it))
-        };
-        if is_confirmed {
-            return Ok(());
         }
-        Err(unconfirmed(&format!(
-            "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
-             confirmed it, so the key may still work there, and would be good again if the manager's \
-             database were lost now"
-        )))
     }
 }
 

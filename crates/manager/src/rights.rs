@@ -58,6 +58,13 @@ impl Rights {
     ) -> Result<(String, Request), Refusal> {
         // A request that was held is judged anew.
         self.forget(link);
+        let key = idempotency_key(bearer);
+        // The sender asks whether the end is confirmed. It may be that of this very token.
+        if bearer.request.ends_a_right() && registry.has_applied(key) {
+            let check = Request::Admin(AdminRequest::CheckChange(key));
+            return Ok((String::new(), check));
+        }
+
         let hash = bearer.secret.hash();
         let token = (registry.api_tokens.get(&hash))
             .filter(|token| registry.is_valid(token, wall_clock.as_secs()))
@@ -66,7 +73,6 @@ impl Rights {
         assert!(registry.is_current(), "a recovery voids every token");
 
         let mut request = bearer.request.clone();
-        let key = idempotency_key(bearer);
         check_not_refused(registry, key)?;
         let is_repeated = request.is_change() && registry.has_applied(key);
         let is_new_change = request.is_change() && !is_repeated;

@@ -9,7 +9,7 @@ use stonework_map::PublicKey;
 
 use crate::admin::Admin;
 use crate::output::{say, table};
-use crate::volume::{await_confirmation, fence_node};
+use crate::volume::{await_confirmation, await_end_of_right, fence_node};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -82,9 +82,10 @@ fn remove(manager: &mut ManagerClient, name: &str, force: bool, wait_seconds: u6
     fence_node(manager, name, wait_seconds, |manager| {
         manager.remove_and_revoke_node(name, force)
     })?;
-    key.map_or(Ok(()), |key| {
-        await_confirmation(wait_seconds, || manager.check_revocation(key))
-    })
+    match key {
+        Some(key) => await_confirmation(wait_seconds, || manager.check_revocation(key)),
+        None => await_end_of_right(manager, wait_seconds),
+    }
 }
 
 fn row(node: &NodeView) -> [String; 5] {

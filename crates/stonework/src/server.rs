@@ -10,6 +10,7 @@ use stonework_control::{Error, ManagerClient, RefusalKind, ServerState, ServerVi
 use stonework_map::PublicKey;
 
 use crate::admin::Admin;
+use crate::volume::await_end_of_right;
 use crate::output::{say, table};
 use crate::progress::follow;
 use crate::{roles, stopping};
@@ -160,6 +161,8 @@ pub fn run(
             if wait {
                 follow_departure(&mut manager, &name)?;
             }
+            // `force` is for when servers are away.
+            await_end_of_right(&mut manager, if force { 0 } else { 60 })?;
             let removed = manager
                 .list_servers()?
                 .iter()

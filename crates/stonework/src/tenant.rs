@@ -12,6 +12,7 @@ use stonework_control::{
 use crate::admin::Admin;
 use crate::limits;
 use crate::output::{say, table};
+use crate::volume::await_end_of_right;
 
 #[derive(Args)]
 pub struct Arguments<C: Subcommand> {
@@ -48,6 +49,9 @@ pub enum TenantCommand {
     Remove {
         /// The tenant
         name: String,
+        /// How long to wait until the servers have confirmed that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = units::parse_seconds)]
+        wait: u64,
     },
 }
 
@@ -77,6 +81,9 @@ pub enum TokenCommand {
     Revoke {
         /// The token's name
         name: String,
+        /// How long to wait until the servers have confirmed that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = units::parse_seconds)]
+        wait: u64,
     },
 }
 
@@ -122,8 +129,9 @@ pub fn run(Arguments { command, admin }: Arguments<TenantCommand>) -> Result<()>
             })
         }
         TenantCommand::List => admin.print(&manager.list_tenants()?, |it| show_tenants(it)),
-        TenantCommand::Remove { name } => {
+        TenantCommand::Remove { name, wait } => {
             manager.remove_tenant(&name)?;
+            await_end_of_right(&mut manager, wait)?;
             let json = json!({ "name": name, "removed": true });
             admin.print(&json, |_| say!("removed {name}"))
         }
@@ -166,8 +174,9 @@ pub fn run_token(Arguments { command, admin }: Arguments<TokenCommand>) -> Resul
             let rows = tokens.iter().map(token_row);
             table(["NAME", "SCOPE", "MADE BY", "EXPIRES"], rows)
         }),
-        TokenCommand::Revoke { name } => {
+        TokenCommand::Revoke { name, wait } => {
             manager.revoke_api_token(&name)?;
+            await_end_of_right(&mut manager, wait)?;
             let json = json!({ "name": name, "revoked": true });
             admin.print(&json, |_| say!("revoked {name}"))
         }

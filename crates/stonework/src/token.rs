@@ -11,7 +11,7 @@ use stonework_control::{Purpose, Role};
 
 use crate::admin::Admin;
 use crate::output::say;
-use crate::volume::{await_confirmation, fence_node};
+use crate::volume::{await_confirmation, await_end_of_right, fence_node};
 
 #[derive(Args)]
 #[command(
@@ -109,9 +109,9 @@ pub fn revoke(
     let named = keys.find_map(|(name, key)| (*name == who).then_some(key));
 
     fence_node(&mut manager, &who, wait, |it| it.revoke(&who, force))?;
-    // A token has no key.
-    if let Some(key) = named.or(who.parse().ok()) {
-        await_confirmation(wait, || manager.check_revocation(key))?;
+    match named.or(who.parse().ok()) {
+        Some(key) => await_confirmation(wait, || manager.check_revocation(key))?,
+        None => await_end_of_right(&mut manager, wait)?,
     }
     let servers = manager.list_servers()?;
     admin.print(&json!({ "name": who, "revoked": true }), |_| {

@@ -425,6 +425,11 @@ pub fn await_settings(manager: &mut ManagerClient, volume: &VolumeView) -> Resul
     await_confirmation(WAIT_SECONDS, || manager.check_settings(volume, false))
 }
 
+/// Waits until the right that the last change has ended would stay so on a snapshot of the manager's disk.
+pub fn await_end_of_right(manager: &mut ManagerClient, wait_seconds: u64) -> Result<()> {
+    await_confirmation(wait_seconds, || manager.check_last_change())
+}
+
 /// Repeats `check` for as long as it says that too few servers have confirmed a change.
 pub fn await_confirmation(
     wait_seconds: u64,

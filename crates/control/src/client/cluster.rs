@@ -51,7 +51,8 @@ impl ManagerClient {
 /// For admins: the cluster.
 impl ManagerClient {
     /// Succeeds if the manager's state has the last change that this client has made. That of a
-    /// manager on an old copy does not.
+    /// manager on an old copy does not. A change to a node, a server, a tenant or a token is
+    /// [`Unconfirmed`](RefusalKind::Unconfirmed) until the servers know of each right that has ended.
     pub fn check_last_change(&mut self) -> Result<(), Error> {
         self.admin(AdminRequest::CheckChange(self.last_change))
             .map(drop)

@@ -252,7 +252,7 @@ impl ManagerClient {
         })
     }
 
-    /// Ends an API token at once.
+    /// Ends an API token at once, and for good once [`Self::check_last_change`] succeeds.
     pub fn revoke_api_token(&mut self, name: &str) -> Result<(), Error> {
         let request = TenancyRequest::RevokeToken { name: name.into() };
         self.admin(request.into()).map(drop)

@@ -29,6 +29,8 @@ impl Manager {
         if self.registry.tokens[name].purpose == Purpose::NewKey {
             self.plan();
             joined.unconfirmed = self.revoked().check_old_keys(name).err();
+        } else {
+            joined.unconfirmed = self.revoked().check_ended_rights().err();
         }
         Ok(Reply::Joined(joined))
     }
@@ -247,7 +249,7 @@ impl Manager {
             Overview => return Ok(Reply::Overview(Box::new(self.overview()))),
             StartSyncCheck => return Ok(Reply::Number(self.start_sync_check())),
             CountChanges => return Ok(Reply::Number(registry.count_applied())),
-            CheckChange(key) => return confirmation::check_change(registry, key).map(done),
+            CheckChange(key) => return self.revoked().check_change(key).map(done),
             StartScrub => {
                 let scrub = registry.start_scrub(std::mem::take(&mut self.shown_findings));
                 audit!(INFO, "started a scrub");

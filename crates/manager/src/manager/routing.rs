@@ -145,6 +145,10 @@ impl Manager {
                 audit!(WARN, %admin, "the manager's key has vouched for an admin");
                 Ok(Some(Reply::Done))
             }
+            // An admin may have removed itself. Only the sender of a change knows its key.
+            (None, Request::Admin(AdminRequest::CheckChange(change))) => {
+                (self.revoked().check_change(change)).map(|()| Some(Reply::Done))
+            }
             (_, Request::Join { name, secret }) => self.join(key, &name, &secret).map(Some),
             (_, request) => self
                 .registry

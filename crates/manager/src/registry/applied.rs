@@ -30,6 +30,14 @@ impl Registry {
         key.into_iter().flat_map(IdempotencyKey::ids).collect()
     }
 
+    /// Whether this request was applied to a node, a server, a tenant or a token.
+    pub(crate) fn concerns_rights(&self, request: u128) -> bool {
+        let mut applied = self.state.idempotency_keys.values();
+        let key = applied.rfind(|it| it.request == request);
+        (key.into_iter().flat_map(|it| &it.targets))
+            .any(|it| matches!(it, Target::Node(_) | Target::Tenancy(_)))
+    }
+
     /// The volume that was last deleted under this name. If the log has forgotten that, it is the newest.
     pub(crate) fn last_deleted(&self, name: &str) -> Option<VolumeId> {
         let volumes = &self.state.volumes;

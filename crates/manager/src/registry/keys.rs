@@ -111,15 +111,12 @@ impl Registry {
         }));
     }
 
-    /// A right has ended that no key's revocation tells of. The servers get that of a key which nobody has, so
+    /// A right has ended that no key's revocation tells of. The servers get its trace, so
     /// that a snapshot from before finds itself out of date. Its recovery then voids every such right.
     pub(crate) fn note_ended_right(&mut self, right: &str) {
-        let number = self.meta.last_number.to_le_bytes();
-        let key = PublicKey(blake3::derive_key(
-            "stonework 1 key of an ended right",
-            &number,
-        ));
-        self.retire_key(key, right, None);
+        assert!(self.is_current());
+        let revision = next(&mut self.state.meta.last_number);
+        self.keep_revocation(&self.sign(Revocation::trace(revision, right)));
     }
 
     pub(super) fn keep_revocation(&mut self, revocation: &Verified<Revocation>) {
@@ -148,7 +145,9 @@ impl Registry {
             .state
             .revocations
             .range((Bound::Excluded(revision), Bound::Unbounded));
-        rest.take(Revocation::PAGE)
+        let newest = self.state.revocations.keys().next_back();
+        rest.filter(|&(revision, it)| Some(revision) == newest || !it.claim().is_trace())
+            .take(Revocation::PAGE)
             .map(|(_, signed)| signed.clone())
             .collect()
     }

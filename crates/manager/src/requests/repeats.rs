@@ -6,12 +6,12 @@
 //! has never been removed is probably mistyped, and must not pass for done.
 
 use stonework_control::message::AdminRequest;
-use stonework_control::{Refusal, TenancyRequest};
+use stonework_control::{Refusal, RefusalKind, TenancyRequest};
 
 use super::idempotency;
 use crate::confirmation::{Revoked, check_deletion, check_name};
 use crate::names;
-use crate::registry::{Target, log_members};
+use crate::registry::{Registry, Target, log_members};
 
 /// Refuses a request to remove what is not there.
 pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result<(), Refusal> {
@@ -72,6 +72,7 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
             if let Err(gone) = registry.attachments_of(name)
                 && has_left(name) =>
         {
+            check_last_key_is_known(registry, name)?;
             revoked.check_old_keys(name)?;
             gone
         }
@@ -84,6 +85,7 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
             gone
         }
         AdminRequest::Revoke { who, .. } if has_left(who) && !registry.tokens.contains_key(who) => {
+            check_last_key_is_known(registry, who)?;
             revoked.check_old_keys(who)?;
             names::nobody_named(who)
         }
@@ -101,5 +103,23 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
         }
         _ => return Ok(()),
     };
+    if request.ends_a_right() {
+        revoked.check_ended_rights()?;
+    }
     Err(gone.done_already())
+}
+
+/// A revocation does not say whether its key was changed for another. A lost manager may have given the node a
+/// key that this one has never seen, and a host that is unknown can go on with its records.
+fn check_last_key_is_known(registry: &Registry, name: &str) -> Result<(), Refusal> {
+    let mut revocations = registry.revocations.values().map(|it| it.claim());
+    let last = revocations.rfind(|it| it.name == name);
+    if last.is_none_or(|it| it.server.is_some() || it.revision > registry.meta.resumed_at) {
+        return Ok(());
+    }
+    let message = format!(
+        "the last known key of {name} was retired before a restore, and {name} may have a newer one"
+    );
+    Err(Refusal::new(RefusalKind::NotFound, message)
+        .hint("if it has, run `stonework revoke KEY` with that public key"))
 }

@@ -64,6 +64,9 @@ pub(crate) fn invite(
         .get(&name)
         .is_none_or(|token| token.hash != hash)
     {
+        if (registry.tokens.get(&name)).is_some_and(|it| it.used_by.is_none()) {
+            registry.note_ended_right(&format!("the token for {name}"));
+        }
         let expires_at_seconds = wall_clock_seconds + lifetime_seconds;
         registry.put_token(
             name,
@@ -127,7 +130,7 @@ fn is_usable(registry: &Registry, token: &TokenEntry, wall_clock_seconds: u64) -
 }
 
 /// The one request that an unknown key may make. Without the secret it learns nothing, not even
-/// which names exist. The caller fills in whether a change of key is confirmed.
+/// which names exist. The caller fills in whether the token's end is confirmed.
 pub(crate) fn join(
     registry: &mut Registry,
     key: PublicKey,
@@ -169,6 +172,7 @@ pub(crate) fn join(
             Purpose::NewKey => keys::change(registry, name, key)?,
         }
         registry.mark_token_used(name, key);
+        registry.note_ended_right(&format!("the token for {name}"));
     }
 
     let server = registry.find_server(name).ok();

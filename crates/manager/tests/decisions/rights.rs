@@ -432,3 +432,87 @@ fn an_admin_that_was_removed_is_not_obeyed_by_a_copy() {
     let scrub = Request::Admin(AdminRequest::StartScrub);
     assert_eq!(world.call("gone", scrub), Err(RefusalKind::Unauthorized));
 }
+
+#[test]
+fn a_token_that_was_used_replaced_or_revoked_admits_nobody_to_a_snapshot() {
+    let (name, secret) = ("friend".to_owned(), SECRET);
+    let replacement = AdminRequest::Invite(Invitation {
+        name: name.clone(),
+        purpose: Purpose::Node(Role::Gateway),
+        hash: [0; 32],
+        lifetime_seconds: 3600,
+    });
+    let (who, force) = (name.clone(), false);
+    let join = Request::Join { name, secret };
+    for (caller, end) in [
+        ("friend", join.clone()),
+        ("manager", Request::Admin(replacement)),
+        ("manager", Request::Admin(AdminRequest::Revoke { who, force })),
+    ] {
+        let mut world = World::with_volume(6);
+        add_thief(&mut world);
+        let copy = world.manager.copy();
+        world.call(caller, end).unwrap();
+        world.run(SECOND);
+        world.start_manager_on(copy, Provenance::Snapshot);
+        world.run(5 * SECOND);
+        world.call("foe", join.clone()).unwrap_err();
+    }
+}
+
+#[test]
+fn the_end_of_a_right_is_confirmed_only_by_the_servers() {
+    let (who, name, force, revoke) = ("friend".into(), "thief".into(), false, true);
+    let removal = AdminRequest::RemoveNode {
+        name,
+        force,
+        revoke,
+    };
+    for end in [AdminRequest::Revoke { who, force }, removal] {
+        let mut world = World::with_volume(6);
+        add_thief(&mut world);
+        (0..3).for_each(|index| world.kill(index));
+        let once @ Request::Once(stamp, _) = world.stamped(end) else {
+            panic!()
+        };
+        world.call("thief", once).unwrap();
+        world.run(5 * SECOND);
+        let check = Request::Admin(AdminRequest::CheckChange(stamp.key));
+        let answer = world.call("thief", check.clone());
+        assert_eq!(answer, Err(RefusalKind::Unconfirmed));
+        world.start(0);
+        world.run(5 * SECOND);
+        world.call("thief", check).unwrap();
+    }
+}
+
+#[test]
+fn servers_keep_only_the_newest_trace() {
+    let mut world = World::with_volume(6);
+    revoke(&mut world, "b");
+    for _ in 0..3 {
+        add_thief(&mut world);
+        let (who, force) = ("friend".into(), false);
+        world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        world.run(SECOND);
+    }
+    world.restart_manager();
+    world.run(5 * SECOND);
+    assert_eq!(world.servers[0].revocations.iter().count(), 2);
+}
+
+#[test]
+fn a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    (world.manager).change_key("b", key("new").public(), world.now).unwrap();
+    world.run(SECOND);
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+    world.run(SECOND);
+
+    let (who, force) = ("b".into(), false);
+    let request = world.stamped(AdminRequest::Revoke { who, force });
+    let link = world.post("manager", request);
+    assert!(world.response(link).is_err_and(|it| !it.is_done_already));
+}

@@ -286,3 +286,21 @@ fn a_late_copy_of_a_refused_request_does_nothing() {
     world.attach(B, "t:v", false).unwrap();
     send_all(&mut world);
 }
+
+#[test]
+fn a_token_that_has_revoked_itself_is_told_when_that_is_confirmed() {
+    let (mut world, _) = world_with_tenant();
+    let secret = issue(&mut world, 2, Scope::Admin);
+    let name = "token-2".into();
+    let end = AdminRequest::from(TenancyRequest::RevokeToken { name });
+    (0..3).for_each(|index| world.kill(index));
+    ask(&mut world, &secret, end.clone()).unwrap();
+    let unconfirmed = Err(RefusalKind::Unconfirmed);
+    assert_eq!(ask(&mut world, &secret, end.clone()), unconfirmed);
+    assert_eq!(world.admin(end.clone()), unconfirmed, "it is done already");
+
+    world.start(0);
+    world.run(5 * SECOND);
+    ask(&mut world, &secret, end).unwrap();
+    assert_refused(ask(&mut world, &secret, show()), RefusalKind::Unauthorized);
+}

@@ -526,9 +526,13 @@ impl World {
     }
 
     pub fn answer(&mut self, link: u64) -> Result<Reply, RefusalKind> {
+        self.response(link).map_err(|it| it.kind)
+    }
+
+    pub fn response(&mut self, link: u64) -> Response {
         self.run_until(|world| world.answers.contains_key(&link));
         let answer = self.answers.remove(&link).unwrap();
-        (answer.inspect_err(|it| println!("refused: {it}"))).map_err(|it| it.kind)
+        answer.inspect_err(|it| println!("refused: {it}"))
     }
 
     /// A change as an admin's client would send it now.

@@ -66,8 +66,7 @@ pub struct JoinArguments {
     /// port; for a gateway, port 9809 of the address that faces the manager]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
-    /// After a change of key, how long to wait until the servers refuse the old one for good; 0 does
-    /// not wait
+    /// How long to wait until a changed key, or an admin's token, is refused for good; 0 does not wait
     #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
     wait: u64,
     #[command(flatten)]
@@ -219,8 +218,11 @@ pub fn join(
         );
     }
     if join.token.is_for_new_key && wait > 0 {
-        await_confirmation(wait, || join.check_old_key(&key))?;
+        await_confirmation(wait, || join.check_is_final(&key))?;
         say!("its old key no longer works");
+    } else if kind == Kind::Node(Role::Admin) {
+        // Servers and hosts must be able to join a cluster that needs repair.
+        await_confirmation(wait, || join.check_is_final(&key))?;
     }
     Ok(())
 }

@@ -82,8 +82,8 @@ impl Join {
         })
     }
 
-    /// After a change of key, succeeds if the servers refuse the old key for good.
-    pub fn check_old_key(&self, new_key: &NodeKey) -> Result<(), control::Error> {
+    /// Succeeds if the token is refused for good, and after a change of key the old key too.
+    pub fn check_is_final(&self, new_key: &NodeKey) -> Result<(), control::Error> {
         let unconfirmed = redeem(&self.token, new_key)?.unconfirmed;
         unconfirmed.map_or(Ok(()), |refusal| Err(refusal.into()))
     }
