@@ -4,14 +4,14 @@
 //! commit slots, and a disk that loses power in the middle of that sector can leave noise there.
 //!
 //! **Rule.** Each new header is first made durable in a file of its own. If the database does not
-//! begin as one must, or redb finds it corrupt, it gets that copy. It is then as if the last write had
+//! begin as the copy does, or redb finds it corrupt, it gets that copy. It is then as if the last write had
 //! reached the disk.
 //!
 //! **Invariant.** At most one of the two has a write that is not yet synced.
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,8 +22,9 @@ use redb::{BackendError, StorageBackend};
 
 use super::reserve::Reserve;
 
-/// Every header begins with this.
-const MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
+/// The parts of a header that never change: the magic number, and the sizes of pages and regions. No checksum
+/// covers them, so redb would write a false one back, and thereby into the copy.
+const FIXED_FIELDS: [Range<usize>; 2] = [0..9, 12..24];
 
 /// The database's file, with the copy of its header.
 #[derive(Debug)]
@@ -45,9 +46,13 @@ impl WithHeaderCopy {
             .create(true)
             .open(path.with_added_extension("header"))?;
 
-        let mut start = [0; MAGIC.len()];
-        let is_garbled = database.read_exact_at(&mut start, 0).is_ok() && start != MAGIC;
-        if is_garbled {
+        let mut start = [0; FIXED_FIELDS[1].end];
+        let differs = |start: &[u8], copy: Vec<u8>| {
+            (FIXED_FIELDS.into_iter()).any(|it| start.get(it.clone()) != copy.get(it))
+        };
+        if database.read_exact_at(&mut start, 0).is_ok()
+            && read_copy(path).is_some_and(|copy| differs(&start, copy))
+        {
             restore_header(path)?;
         }
         Ok(Self {
