@@ -12,14 +12,14 @@
 //! admin accepts their size. If more than f have shrunk, one of them is correct, and all are believed.
 //!
 //! The f are counted in the whole cluster, and not in each group. Otherwise groups with one small member
-//! would fill two of them, and stop the group that has both. Those of one failure domain count once, since no
-//! group has two of them.
+//! would fill two of them, and stop the group that has both. Those of one failure domain count once, unless a
+//! group has two of them, as it may after `server move`.
 
 use std::collections::BTreeSet;
 
-use stonework_map::ServerId;
+use stonework_map::{Group, ServerId};
 
-use crate::registry::{Registry, ServerEntry};
+use crate::registry::{Registry, ServerEntry, members};
 
 /// Whether the server's groups may be promised more than it has.
 pub(crate) fn is_undersized(registry: &Registry, server: ServerId) -> bool {
@@ -62,5 +62,11 @@ fn are_few(registry: &Registry, server: ServerId, is_alike: impl Fn(&ServerEntry
             .is_none()
     };
     let mut faults = registry.groups_of(server).map(|group| group.code.faults());
-    can_spare(faults.next().unwrap_or(0)) && faults.all(can_spare)
+    let has_few = |group: &Group| {
+        let alike = members(group).filter(|it| is_alike(&registry.servers[it]));
+        alike.count() <= group.code.faults()
+    };
+    can_spare(faults.next().unwrap_or(0))
+        && faults.all(can_spare)
+        && registry.groups_of(server).all(has_few)
 }

@@ -80,3 +80,21 @@ fn groups_that_outgrow_a_shrunk_server_are_degraded() {
     world.kill(5);
     assert_eq!(world.read(A, "v", 63 * MIB), Ok(2));
 }
+
+#[test]
+fn two_tiny_members_of_a_group_are_believed_even_in_one_rack() {
+    let mut world = shrunk_to(&[150, 150]);
+    let (names, domain) = (vec!["s0".into(), "s1".into()], "rack-9".into());
+    (world.admin(AdminRequest::MoveServers { names, domain })).unwrap();
+    let (name, size_bytes, force) = ("first".into(), 1024 * MIB, true);
+    (world.admin(AdminRequest::ResizeVolume {
+        name,
+        size_bytes,
+        force,
+    }))
+    .unwrap();
+    world.attach(A, "first", false).unwrap();
+    world.open(A, "first");
+    assert_eq!(world.fill(A, "first", 64, 1), Err(Error::Full));
+    world.fill(A, "first", 8, 2).unwrap();
+}
