@@ -21,7 +21,7 @@ use crate::registry::{Registry, members};
 #[derive(Default)]
 pub(crate) struct Probation {
     admins: BTreeSet<PublicKey>,
-    /// This concerns the API tokens that rest on no admin's key.
+    /// Any API token may have been revoked by itself.
     doubts_tokens: bool,
     /// The members of each group at the start, and how many must report. Later groups prove nothing.
     witnesses: Vec<(Vec<ServerId>, usize)>,
@@ -72,7 +72,7 @@ impl Probation {
     }
 
     pub(crate) fn check_token(&self, rests_on: &[PublicKey]) -> Result<(), Refusal> {
-        refuse_if(rests_on.is_empty() && self.doubts_tokens)?;
+        refuse_if(self.doubts_tokens)?;
         rests_on.iter().try_for_each(|it| self.check(it))
     }
 

@@ -304,3 +304,20 @@ fn a_token_that_has_revoked_itself_is_told_when_that_is_confirmed() {
     ask(&mut world, &secret, end).unwrap();
     assert_refused(ask(&mut world, &secret, show()), RefusalKind::Unauthorized);
 }
+
+#[test]
+fn a_hosts_token_that_a_token_has_made_waits_for_the_servers_after_a_start() {
+    let (mut world, _) = world_with_tenant();
+    let (admin, secret) = (issue(&mut world, 2, Scope::Admin), ApiSecret([3; 32]));
+    let creation = TenancyRequest::CreateToken {
+        name: "of-a".into(),
+        scope: Scope::Host { host: "a".into() },
+        hash: secret.hash(),
+        lifetime_seconds: None,
+    };
+    ask(&mut world, &admin, creation.into()).unwrap();
+    (0..6).for_each(|index| world.kill(index));
+    world.restart_manager();
+    let show = AdminRequest::ShowVolume { name: "v".into() };
+    assert_refused(ask(&mut world, &secret, show), RefusalKind::Unavailable);
+}
