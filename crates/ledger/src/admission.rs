@@ -172,6 +172,11 @@ impl Standing {
         }
     }
 
+    /// Whether an admitted run has reported. Until then, the position has only leapt.
+    pub fn has_used_a_disk(&self) -> bool {
+        !self.position().is_multiple_of(POSITION_LEAP)
+    }
+
     fn position(&self) -> u64 {
         self.tenures.last().map_or(0, |it| it.position)
     }

@@ -10,9 +10,9 @@ use stonework_control::{Error, ManagerClient, RefusalKind, ServerState, ServerVi
 use stonework_map::PublicKey;
 
 use crate::admin::Admin;
-use crate::volume::await_end_of_right;
 use crate::output::{say, table};
 use crate::progress::follow;
+use crate::volume::await_end_of_right;
 use crate::{roles, stopping};
 
 #[derive(Args)]

@@ -7,7 +7,6 @@ use stonework_map::{MemberReport, PublicKey, ServerId};
 use super::{Held, Manager};
 use crate::heartbeats::{self};
 use crate::long_polls::Link;
-use crate::promises;
 use crate::registry::{Capacity, Principal, RecordRef};
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
@@ -33,7 +32,7 @@ impl Manager {
         (self.recovery).handle_promise(&mut self.registry, &mut self.records, server, promised);
         self.dispatch_events();
         if report.member.position == 0 {
-            promises::check_term_is_known(&self.registry, &self.liveness, server)?;
+            (self.recovery.promises).check_term_is_known(&self.registry, &self.liveness, server)?;
         }
         self.check_run_is_alive(link, server, &report.member)?;
         let responded_at = self.heartbeats.responded_at(server, link);

@@ -115,6 +115,10 @@ impl Registry {
     /// that a snapshot from before finds itself out of date. Its recovery then voids every such right.
     pub(crate) fn note_ended_right(&mut self, right: &str) {
         assert!(self.is_current());
+        self.leave_trace(right);
+    }
+
+    pub(super) fn leave_trace(&mut self, right: &str) {
         let revision = next(&mut self.state.meta.last_number);
         self.keep_revocation(&self.sign(Revocation::trace(revision, right)));
     }
@@ -129,7 +133,9 @@ impl Registry {
         self.state
             .revocations
             .insert(revision, revocation.signed().clone());
-        self.refuse_key(key, RetiredKey { name, server });
+        if !revocation.is_trace() {
+            self.refuse_key(key, RetiredKey { name, server });
+        }
         self.events.push(Event::CommandsChanged);
     }
 

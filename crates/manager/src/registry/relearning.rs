@@ -26,8 +26,11 @@ impl Registry {
 
     /// The key is refused at once. What the key held is taken from it when the recovery ends.
     pub(crate) fn adopt_revocation(&mut self, revocation: &Verified<Revocation>) {
-        tracing::warn!(name = revocation.name, key = %revocation.key, "relearned that a key was revoked or changed");
         self.keep_revocation(revocation);
+        if revocation.is_trace() {
+            return;
+        }
+        tracing::warn!(name = revocation.name, key = %revocation.key, "relearned that a key was revoked or changed");
         self.settle_server_name(&revocation.name);
         self.settle_node_name(&revocation.name);
         self.events.push(Event::RevocationRelearned);

@@ -6,6 +6,8 @@
 //! - A term follows the wall clock. If that is behind, the term leaps by chance, so that two managers on one
 //!   copy get different ones.
 //! - The numbers of volumes, attachments and revocations begin at a multiple of the term.
+//! - Each term leaves a [trace](stonework_control::Revocation::trace) on the servers. Its number is signed, so one
+//!   server can prove to a manager on an older state that the term has been used.
 //! - The ids of groups and servers are too short for that. Each term counts them from a place that it draws
 //!   by chance. Two terms that give out k ids between them have one in common with a chance of k in 2^31.
 
@@ -27,6 +29,11 @@ pub(crate) const MAX_TERM: Term = Term((1 << 53) / NUMBERS_PER_TERM);
 
 const MAX_TERM_LEAP: u32 = 1 << 20;
 
+/// The term that gave out this number, or a slightly higher one.
+pub(crate) fn term_of(number: u64) -> Term {
+    Term(number / NUMBERS_PER_TERM)
+}
+
 impl Registry {
     /// Begins a term above the state's and above `known`. `wall_clock` is the time since 1970.
     pub(crate) fn begin_term(&mut self, wall_clock: Duration, known: Term) {
@@ -47,6 +54,7 @@ impl Registry {
             meta.first_number = meta.last_number;
             meta.last_group = draw(term.0.into());
             meta.last_server = meta.last_group;
+            self.leave_trace("the manager's last term");
         }
         self.state.meta.term = term;
         self.unchecked.clone_from(&self.kept_volumes);

@@ -37,6 +37,7 @@ mod restores;
 mod retirement;
 mod reviews;
 mod rights;
+mod slow_clocks;
 mod small_disks;
 mod snapshots;
 mod space;

@@ -165,9 +165,7 @@ fn a_name_that_was_given_again_on_servers_that_are_away_is_refused() {
     attach_a_name_that_was_given_twice(true);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the name means the older volume")]
 fn a_name_that_was_given_again_on_unknown_servers_is_refused() {
     attach_a_name_that_was_given_twice(false);
 }

@@ -447,7 +447,10 @@ fn a_token_that_was_used_replaced_or_revoked_admits_nobody_to_a_snapshot() {
     for (caller, end) in [
         ("friend", join.clone()),
         ("manager", Request::Admin(replacement)),
-        ("manager", Request::Admin(AdminRequest::Revoke { who, force })),
+        (
+            "manager",
+            Request::Admin(AdminRequest::Revoke { who, force }),
+        ),
     ] {
         let mut world = World::with_volume(6);
         add_thief(&mut world);
@@ -505,7 +508,9 @@ fn servers_keep_only_the_newest_trace() {
 fn a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked() {
     let mut world = World::with_volume(6);
     let backup = world.manager.copy();
-    (world.manager).change_key("b", key("new").public(), world.now).unwrap();
+    (world.manager)
+        .change_key("b", key("new").public(), world.now)
+        .unwrap();
     world.run(SECOND);
     world.start_manager_on(backup, Provenance::Backup);
     world.run_until(|world| world.resume(false).is_ok());
