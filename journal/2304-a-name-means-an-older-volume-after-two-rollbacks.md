@@ -6,10 +6,10 @@
 
 **Cause.** A snapshot passes for a restart.
 
-**Open.** The finder's script now holds, since [admins wait for most groups](2422-a-snapshot-obeys-a-revoked-admin.md) after every start. The bug still shows once the manager's key has vouched for the admin, or if the second manager has used only servers of its own.
+**Open.** The finder's script now holds, since [admins wait for most groups](2422-a-snapshot-obeys-a-revoked-admin.md) after every start. The bug still shows once the manager's key has vouched for the admin, if no server that is up has heard the second manager.
 
 **The attempt that failed** refused every older name while some group had been wholly unheard since the start. That cured the first test below and not the second, in which the manager hears every server that it knows. It would also have stopped all attaches beside one dead group.
 
-A cure must leave a trace. Most servers would store a signed counter before any name is given or any server counts, and each start would wait for most servers of each earlier membership. That takes two stored formats, and was not built.
+Each start now [leaves a trace](2405-one-server-refuses-a-restored-manager.md) on every server that it hears, which has cured the second test. For the first, each start would have to wait for most servers of each earlier membership, and a cluster that has lost those could never give out a name.
 
-**Tests.** `a_name_that_was_given_again_on_servers_that_are_away_is_refused` and `a_name_that_was_given_again_on_unknown_servers_is_refused`, both expected to fail.
+**Tests.** `a_name_that_was_given_again_on_servers_that_are_away_is_refused` is expected to fail. `a_name_that_was_given_again_on_unknown_servers_is_refused` passes.

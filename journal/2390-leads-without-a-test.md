@@ -5,9 +5,8 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | lead | near |
 |---|---|
 | Seen with a change that was taken back: three disks that were put back never finished rebuilding. That may be a bug which other timing shows too. | 2402 |
-| With a slow clock, blank disks that report first may still vote if the manager is on a copy or a snapshot, or if a liar hides the term. | 2401 |
-| A failed `snap rm` may take effect after a rollback of the manager and the restore of an older back-up. Seen once: so did a failed `delete` that 0.2.0's restore had left on a server. | 2403 |
-| Before its admission, an old disk calls itself a witness of any later log. More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
+| Seen once: a failed `delete` that 0.2.0's restore had left on a server took effect after the restore of an older back-up. | 2403 |
+| More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | A copy that QEMU regroups after a lost connection with `werror=stop` is not guarded, nor perhaps one that LUKS or qcow2 cuts anew. | 2120 |
 | A restore drops the groups that a growth had yet to add. | |

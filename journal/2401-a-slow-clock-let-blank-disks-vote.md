@@ -10,6 +10,6 @@
 
 **Cost.** If no more than f members of a group have their disks, the others count as down until `resume --force`.
 
-**What remains,** by reading: a start on a copy or a snapshot does not wait, and a liar among the f+1 can hide the term.
+[2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) has since made that 2f+1, after every start.
 
 **Test.** `a_slow_clock_lets_blank_disks_vote_after_a_restore.py`, also with `two`.

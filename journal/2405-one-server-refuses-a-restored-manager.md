@@ -2,10 +2,20 @@
 
 **Found by** an independent test of the fixes to restores, by a model, on real processes.
 
-**How it shows.** The lost manager's last start reached only one server. After a restore with a slow clock, all seems well. Once another server dies, a volume cannot be opened.
+**How it showed.** The lost manager's last start reached only one server. After a restore with a slow clock, all seems well. Once another server dies, a volume cannot be opened.
 
 **Cause.** The manager [believes a higher term](2338-a-restore-with-a-slow-clock-stops-every-volume.md) only from f+1 servers, so the one refuses every proposal.
 
-**Open.** No fix was tried. A signed term could be believed from one server. By reading, a restart with a right clock cures it.
+**Fix.** Each term signs a trace, which the servers keep as they do revocations. Its number is a multiple of the term, so one server can prove that the term was used, and the manager begins a higher one.
 
-**Test.** `one_server_refuses_a_restored_manager_for_good.py`, expected to fail.
+| option | verdict |
+|---|---|
+| Believe one server, once in each recovery | A liar could drive the terms ahead of every clock, or use them up. |
+| A signature in each promise | It changes both protocols and the disks' rows. |
+| A trace | Chosen. No format changes, and a snapshot from before any start now finds that it is old. |
+
+**Cost.** Each start has every server write its file of revocations, and adds a row to the database. A start on a snapshot from before an earlier start now needs `resume`.
+
+**What remains,** by reading: a server that the lost steward reached, but that never reached the lost manager, has the promise and no trace. The word of f+1 still counts for that.
+
+**Tests.** `a_term_that_has_reached_one_server_is_outbid`, and `one_server_refuses_a_restored_manager_for_good.py`.

@@ -13,7 +13,7 @@
 | After every start, admins wait for m members of most groups, even for `status` | The operator would be blind just when the servers are away. |
 | The same, but the health and the servers' states are told | Chosen, and the only one built (`probation.rs`). |
 
-Each report shows the server's newest revocation, so that is enough to begin a recovery. The removal of an admin and the revocation of a token now sign a revocation too, of a key that nobody has. Those commands do not wait for the servers.
+Each report shows the server's newest revocation, so that is enough to begin a recovery. The removal of an admin and the revocation of a token now sign a revocation too, of a key that nobody has.
 
 **Cost.** If the manager starts while most groups have fewer than m members up, other commands and the API are refused until they are back, or until `manager resume --manager-key` vouches for the admin.
 

@@ -6,6 +6,8 @@
 
 **Cause.** `has_left` takes the retirement of the old key for the node's revocation.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** A revocation does not say whether its key was changed for another. So if a node's last one predates a recovery, `revoke` and `node remove` fail with 1, and say to revoke the new key itself.
 
-**Test.** `lab/reproducers/finds/manager/revoke_says_done_already_while_the_hosts_new_key_still_works.py`, which is expected to fail.
+**Cost.** A `revoke` that had succeeded before a restore is no longer "done already" after it.
+
+**Tests.** `a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked`, and `lab/reproducers/finds/manager/revoke_says_done_already_while_the_hosts_new_key_still_works.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** The bad header reaches the copy before redb reports it, so `restore_header` puts the bad one back.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** The fields that never change, and that no checksum covers, are compared with the copy before redb sees them.
 
-**Test.** `lab/reproducers/finds/operator/one_flipped_bit_in_the_managers_header_destroys_its_copy.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `no_flipped_bit_in_the_header_loses_a_commit`, and `lab/reproducers/finds/operator/one_flipped_bit_in_the_managers_header_destroys_its_copy.py`.

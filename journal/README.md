@@ -335,3 +335,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2682](2682-five-bugs-of-the-first-engine.md) | Five bugs of the first engine, tried on the second |
 | [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
 | [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |
+| [2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) | Blank disks vote after a start on a snapshot with a slow clock |
+| [2661](2661-a-former-disk-vouches-for-a-later-log.md) | A former disk vouches for a later log |
+| [2662](2662-a-failed-deletion-of-a-snapshot-takes-effect-after-a-rollback-and-a-restore.md) | A failed deletion of a snapshot takes effect after a rollback and a restore |
+| [2663](2663-writes-hang-after-two-small-servers-are-moved-to-one-rack.md) | Writes hang after two small servers are moved to one rack |
+| [2664](2664-a-hosts-revoked-api-token-is-obeyed-on-a-snapshot.md) | A host's revoked API token is obeyed on a snapshot |
