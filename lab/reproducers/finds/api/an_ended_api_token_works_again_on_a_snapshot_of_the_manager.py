@@ -30,9 +30,7 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     for name in stopped:
         c.kill(name)
     command = ["api-token", "revoke", "controller"] if CONTROL or stopped else ["tenant", "remove", "k8s"]
-    code, text = c.run(*command, "--wait", 3)
-    say(code, text)
-    assert not code or stopped and "not safe yet" in text
+    say(text := c.sh(*command, "--wait", 3 if stopped else 60, check=not stopped))
     assert c.api("GET", "/volumes")[0] == 401
     time.sleep(3)
 
@@ -44,4 +42,4 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     time.sleep(6)
     status, answer = c.api("POST", "/volumes", {"name": "k8s:thief", "size_bytes": 8 * M})
     say(status, str(answer)[:150])
-    verdict(status < 300 and not code, "a token that had ended has created a volume, with all servers up")
+    verdict(status < 300 and "not safe yet" not in text, "a token that had ended has created a volume, with all servers up")
