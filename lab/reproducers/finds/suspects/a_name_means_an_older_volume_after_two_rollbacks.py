@@ -33,7 +33,7 @@ def case():
 
         c.sh("volume", "create", "other", "--size", "4M")
         c.wait_ok()
-        switch("mgr", "S1", servers(6))
+        c.copy_running_state("S1", not IS_CONTROL)
         c.pause(*servers(6))
         for index in range(6, 13):
             c._add_server(index, 64 * M)

@@ -28,9 +28,7 @@ def case():
         c.sh("volume", "detach", "v")
         c.wait_ok()
         time.sleep(2)
-        c.stop("manager")
-        c.copy_state("mgr", "image", is_snapshot=True)
-        c.start("manager")
+        c.copy_running_state("image", is_snapshot=True)
         time.sleep(2)
         c.wait_ok()
 

@@ -24,9 +24,7 @@ def case():
         used = lambda: {it["name"] for it in c.ask("server", "list") if it["groups"]}
         c.sh("volume", "create", "first", "--size", "4M")
         c.wait_ok()
-        c.stop("manager")
-        c.copy_state("mgr", "old", IS_SNAPSHOT)
-        c.start("manager")
+        c.copy_running_state("old", IS_SNAPSHOT)
         c.wait(lambda: c.run("server", "list")[0] == 0 and len(c.servers_up()) == 18)
 
         before = used()

@@ -153,6 +153,12 @@ class Site(Cluster):
         )
         shutil.copytree(f"{self.d}/{source}", f"{self.d}/{target}", copy_function=copy)
 
+    def copy_running_state(self, target, is_snapshot):
+        """The manager is only paused. A start would leave a trace on every server, which gives the copy away."""
+        self.pause("manager")
+        self.copy_state("mgr", target, is_snapshot)
+        self.resume("manager")
+
 
 class Wired(Site):
     """Every link between two nodes passes through a relay, which changes no byte. It has at most ten servers.
