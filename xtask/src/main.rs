@@ -16,7 +16,7 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-use crate::stages::Stages;
+use crate::stages::{Running, Stages};
 
 /// Each test on real processes has a cluster that allocates about a gigabyte, and all share one disk.
 const MAX_CLUSTERS: usize = 12;
@@ -163,12 +163,17 @@ fn deny(checks: &[String]) -> Result<()> {
 fn test(filter: Option<String>) -> Result<()> {
     let mut stages = Stages::default();
     stages.time("packages", packages::install_for_tests)?;
+    // The mutants' hunt is deterministic, so it can share the cores with the compiler.
+    let mut hunt = Command::new(std::env::current_exe()?);
+    let mutants = (filter.is_none()).then(|| Running::start(hunt.arg("mutants")));
     stages.time("lint", lint)?;
     let mut tests = stages.time("build", build_tests)?;
+    if let Some(mutants) = mutants {
+        stages.join("mutants", mutants);
+    }
     stages.test("tests", tests.args(&filter).args(csi::test_arguments()));
     if filter.is_none() {
         test_python(&mut stages);
-        stages.test("mutants", &mut cargo("xtask mutants"));
     }
     stages.finish()
 }

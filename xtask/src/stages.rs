@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::process::{Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -37,8 +37,13 @@ impl Stages {
 
     /// Runs a stage of tests, and keeps its failure for [`Self::finish`].
     pub fn test(&mut self, name: &str, command: &mut Command) {
+        self.join(name, Running::start(command));
+    }
+
+    /// The same, for a stage that was started earlier. Only the wait for it is timed.
+    pub fn join(&mut self, name: &str, running: Result<Running>) {
         let result = self.time(name, || {
-            let (status, output) = run_and_record(command)?;
+            let (status, output) = running?.follow()?;
             ensure!(status.success(), "{status}\n{}", failures_in(&output));
             Ok(())
         });
@@ -54,28 +59,45 @@ impl Stages {
     }
 }
 
-/// Shows a command's output as it comes, and also returns it. The output passes through a file,
-/// because a pipe would not end while any process that a test has left behind still runs.
-fn run_and_record(command: &mut Command) -> Result<(ExitStatus, String)> {
-    let log = tempfile::NamedTempFile::new()?;
-    let mut unshown = File::open(&log)?;
-    let line = crate::announce(command);
-    let mut child = command
-        .stdout(log.as_file().try_clone()?)
-        .stderr(log.as_file().try_clone()?)
-        .spawn()
-        .with_context(|| format!("cannot run `{line}`"))?;
+/// A command whose output passes through a file, because a pipe would not end while any process that a
+/// test has left behind still runs.
+pub struct Running {
+    child: Child,
+    unshown: File,
+}
 
-    let mut output = Vec::new();
-    loop {
-        let status = child.try_wait()?;
-        let shown = output.len();
-        unshown.read_to_end(&mut output)?;
-        print!("{}", String::from_utf8_lossy(&output[shown..]));
-        if let Some(status) = status {
-            return Ok((status, String::from_utf8_lossy(&output).into()));
+impl Running {
+    pub fn start(command: &mut Command) -> Result<Self> {
+        let log = tempfile::NamedTempFile::new()?;
+        let unshown = File::open(&log)?;
+        let line = crate::announce(command);
+        let child = command
+            .stdout(log.as_file().try_clone()?)
+            .stderr(log.as_file().try_clone()?)
+            .spawn()
+            .with_context(|| format!("cannot run `{line}`"))?;
+        Ok(Self { child, unshown })
+    }
+
+    /// Shows the output as it comes, and also returns it.
+    fn follow(mut self) -> Result<(ExitStatus, String)> {
+        let mut output = Vec::new();
+        loop {
+            let status = self.child.try_wait()?;
+            let shown = output.len();
+            self.unshown.read_to_end(&mut output)?;
+            print!("{}", String::from_utf8_lossy(&output[shown..]));
+            if let Some(status) = status {
+                return Ok((status, String::from_utf8_lossy(&output).into()));
+            }
+            std::thread::sleep(Duration::from_millis(100));
         }
-        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
     }
 }
 

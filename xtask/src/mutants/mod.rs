@@ -33,6 +33,9 @@ enum CaughtBy {
 /// How many seeds a mutant may survive. The rarest are caught by one seed in a few thousand.
 const MAX_SEEDS: u64 = 100_000;
 
+/// A story takes only one core.
+const HUNTS_AT_ONCE: usize = 16;
+
 /// The name that switches no hook on.
 const NO_MUTANT: &str = "";
 
@@ -179,7 +182,16 @@ pub fn run(names: &[String], sample: Option<u64>) -> Result<()> {
     let wanted = MUTANTS
         .iter()
         .filter(|(name, _)| names.is_empty() || names.iter().any(|wanted| wanted == name));
-    report(wanted.map(|(name, caught_by)| (*name, simulator.catch(name, caught_by, sample))))
+    let wanted = Vec::from_iter(wanted);
+    let catch = |(name, caught_by): &(&'static str, CaughtBy)| {
+        (*name, simulator.catch(name, caught_by, sample))
+    };
+    report(wanted.chunks(HUNTS_AT_ONCE).flat_map(|batch| {
+        std::thread::scope(|scope| {
+            let hunts = Vec::from_iter(batch.iter().map(|it| scope.spawn(|| catch(it))));
+            Vec::from_iter(hunts.into_iter().map(|it| it.join().unwrap()))
+        })
+    }))
 }
 
 /// Prints what has caught each mutant, and fails if nothing has caught some.
