@@ -56,8 +56,8 @@ impl Rights {
         bearer: &BearerRequest,
         (now, wall_clock): (Instant, Duration),
     ) -> Result<(String, Request), Refusal> {
-        // A request that was held is judged anew.
-        self.forget(link);
+        // A request that was held is judged anew, but has been paid for.
+        let was_held = self.open.remove(&link).is_some();
         let key = idempotency_key(bearer);
         // The sender asks whether the end is confirmed. It may be that of this very token.
         if bearer.request.ends_a_right() && registry.has_applied(key) {
@@ -96,7 +96,7 @@ impl Rights {
         let earlier_refusal = bearer.earlier_refusal.clone().filter(|_| is_new_change);
         let verdict = earlier_refusal.map_or(verdict, Err);
         match (&verdict, &token.scope) {
-            (Ok(()), Scope::Tenant { .. }) if is_new_change => {
+            (Ok(()), Scope::Tenant { .. }) if is_new_change && !was_held => {
                 self.charge_change(registry, &token.scope, now)?
             }
             (Err(refusal), scope) if is_new_change && mark_of(refusal).is_some() => {
