@@ -6,6 +6,8 @@
 
 **Cause.** `route` holds the request and judges it anew every 5 ms. Its key is unspent, so `Rights::permit` charges it each time.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** A request that was held is not charged again.
 
-**Test.** `lab/reproducers/finds/api/one_repeated_creation_uses_up_a_tenants_changes.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `lab/reproducers/finds/api/one_repeated_creation_uses_up_a_tenants_changes.py`.

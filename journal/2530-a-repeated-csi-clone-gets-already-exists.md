@@ -6,6 +6,8 @@
 
 **Cause.** Since [2503](2503-a-retried-csi-call-succeeds-unconfirmed.md) the driver asks for the clone again, and the name now means other data. That fix stays, since its bug was worse.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** The driver has already compared the clone with the call, so it passes over that refusal as it does over a missing source.
 
-**Test.** `lab/reproducers/finds/api/a_repeated_csi_clone_fails_once_its_sources_name_is_used_again.py`, which is expected to fail.
+**Cost.** Such a clone is confirmed only as far as its size.
+
+**Test.** `lab/reproducers/finds/api/a_repeated_csi_clone_fails_once_its_sources_name_is_used_again.py`.

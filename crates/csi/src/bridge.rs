@@ -23,11 +23,12 @@ use tonic::Status;
 use crate::ApiOptions;
 use crate::api::Api;
 use crate::changes::{InlineChanges, THREADS};
-use crate::link::{Address, Link, zeroing_requests};
+use crate::link::{Address, Link};
 
 /// How many requests the kernel has in flight, which is the depth of a loop device's queue.
 const MAX_REQUESTS: u16 = 128;
 const MAX_WRITE_BYTES: u32 = 1 << 20;
+const MAX_ZEROING_BYTES: u64 = 1 << 30;
 
 /// A bridge prints one line: this, or why it cannot start.
 const READY: &str = "ready";
@@ -259,8 +260,12 @@ fn write(link: &Link, offset: u64, data: &[u8], reply: ReplyWrite) {
 }
 
 fn zero(link: &Link, bytes: Range<u64>, reply: ReplyEmpty) {
-    let send = |(start, length)| link.request(|it| it.write_zeroes(start, length));
-    match zeroing_requests(bytes).try_for_each(send) {
+    let end = bytes.end;
+    let send = |start| {
+        let length_bytes = MAX_ZEROING_BYTES.min(end - start) as u32;
+        link.request(|it| it.write_zeroes(start, length_bytes))
+    };
+    match bytes.step_by(MAX_ZEROING_BYTES as usize).try_for_each(send) {
         Ok(()) => reply.ok(),
         Err(error) => reply.error(error.into()),
     }

@@ -58,8 +58,8 @@ impl Kind {
         Ok(Self::named(&run_allowing(blkid.arg(device), &[0, 2])?))
     }
 
-    /// Formats a device that reads as zeros throughout, which therefore need not be written.
-    pub(crate) fn make(self, device: &Path) -> Result<()> {
+    /// Formats a file that reads as zeros throughout, which therefore need not be written.
+    pub(crate) fn make(self, image: File) -> Result<()> {
         let options: &[_] = match self {
             // A small volume would get blocks of 1 KiB, and keep them as it grows. With `meta_bg`,
             // growth moves nothing, and takes effect by its last write.
@@ -68,12 +68,13 @@ impl Kind {
                 "-q",
                 "-b4096",
                 "-m0",
-                "-Enodiscard,lazy_journal_init",
+                "-Enodiscard,lazy_journal_init,lazy_itable_init",
             ],
-            Self::Xfs => &["-q", "-K", "-ssize=4096"],
+            // The whole log is written, and the file is in memory.
+            Self::Xfs => &["-q", "-K", "-ssize=4096", "-lsize=64m"],
         };
         let mut mkfs = Command::new(format!("mkfs.{}", self.name()));
-        run(mkfs.args(options).arg(device)).map(drop)
+        run(mkfs.stdin(image).args(options).arg("/proc/self/fd/0")).map(drop)
     }
 
     pub(crate) fn mount(
@@ -189,11 +190,6 @@ fn check_ext4(device: &Path, options: &str) -> Result<()> {
     let mut e2fsck = Command::new("e2fsck");
     e2fsck.stdin(config).env("E2FSCK_CONFIG", "/proc/self/fd/0");
     run_allowing(e2fsck.arg(options).arg(device), &[0, 1, 2]).map(drop)
-}
-
-/// Makes a device blank.
-pub(crate) fn erase(device: &Path) -> Result<()> {
-    run(Command::new("blkdiscard").arg("--force").arg(device)).map(drop)
 }
 
 fn mount_command(flags: &[String], is_read_only: bool) -> Command {

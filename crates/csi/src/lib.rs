@@ -16,6 +16,7 @@ mod changes;
 mod controller;
 mod device;
 mod file_system;
+mod formatting;
 mod link;
 mod locks;
 mod names;

@@ -5,13 +5,12 @@
 //! The attachment's secret comes straight from the API, and never leaves this module.
 
 use std::ffi::OsString;
-use std::io;
-use std::ops::Range;
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -26,9 +25,55 @@ use crate::changes::THREADS;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_ZEROING_BYTES: u64 = 1 << 30;
 
-type Connection = Probe<UnixStream>;
+type Connection = Probe<Socket>;
+
+/// What a link's requests and its watcher tell each other.
+#[derive(Default)]
+struct Vigil {
+    /// Whether a request has had to wait since `watch` last looked.
+    has_waited: AtomicBool,
+    has_ended: AtomicBool,
+}
+
+/// Waits for a silent gateway only while the attachment lasts.
+pub(crate) struct Socket {
+    stream: UnixStream,
+    vigil: Arc<Vigil>,
+}
+
+impl Socket {
+    fn persist(
+        &mut self,
+        mut transfer: impl FnMut(&mut UnixStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        loop {
+            match transfer(&mut self.stream) {
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                // That counts as a hang-up, so the connection is not used again.
+                Err(_) if self.vigil.has_ended.load(SeqCst) => return Err(Errno::SHUTDOWN.into()),
+                Err(_) => self.vigil.has_waited.store(true, SeqCst),
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.persist(|it| it.read(buffer))
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.persist(|it| it.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// Where a gateway serves an attachment. It has no `Debug`, so that it cannot be logged.
 pub(crate) struct Address {
@@ -59,8 +104,11 @@ impl Address {
         })
     }
 
-    fn connect(&self) -> io::Result<Connection> {
-        Probe::open(UnixStream::connect(&self.socket)?, &self.secret)
+    fn connect(&self, vigil: Arc<Vigil>) -> io::Result<Connection> {
+        let stream = UnixStream::connect(&self.socket)?;
+        stream.set_read_timeout(Some(WATCH_INTERVAL))?;
+        stream.set_write_timeout(Some(WATCH_INTERVAL))?;
+        Probe::open(Socket { stream, vigil }, &self.secret)
     }
 
     /// A gateway removes a socket's directory once it has heard that the attachment has ended.
@@ -78,15 +126,6 @@ impl Address {
             .and_then(|it| Probe::is_blank(it, &self.secret))
             .map_err(no_gateway)
     }
-
-    /// Makes the volume blank, without its bridge. This fails once the attachment has ended, so it
-    /// cannot erase what another host has written since.
-    pub(crate) fn erase(&self) -> Result<()> {
-        let mut connection = self.connect().map_err(no_gateway)?;
-        zeroing_requests(0..connection.export().size_bytes)
-            .try_for_each(|(start, length)| connection.write_zeroes(start, length))
-            .map_err(no_gateway)
-    }
 }
 
 fn no_gateway(error: io::Error) -> Status {
@@ -102,14 +141,13 @@ pub(crate) struct Link {
     idle: Mutex<Vec<Connection>>,
     /// The greatest size that a connection has been told.
     size_bytes: AtomicU64,
-    /// Whether a request has had to wait since `watch` last looked.
-    has_waited: AtomicBool,
-    has_ended: AtomicBool,
+    vigil: Arc<Vigil>,
 }
 
 impl Link {
     pub(crate) fn open(address: Address) -> Result<Self> {
-        let first = address.connect().map_err(no_gateway)?;
+        let vigil = Arc::<Vigil>::default();
+        let first = address.connect(vigil.clone()).map_err(no_gateway)?;
         if !first.export().multi_connection {
             return Err(Status::failed_precondition(
                 "the gateway allows only one connection; hint: do not set `behind_proxy`, or attach in shared mode",
@@ -119,8 +157,7 @@ impl Link {
             address,
             size_bytes: first.export().size_bytes.into(),
             idle: vec![first].into(),
-            has_waited: false.into(),
-            has_ended: false.into(),
+            vigil,
         })
     }
 
@@ -134,8 +171,8 @@ impl Link {
     }
 
     fn connect(&self) -> io::Result<Connection> {
-        while !self.has_ended.load(SeqCst) {
-            if let Ok(connection) = self.address.connect() {
+        while !self.vigil.has_ended.load(SeqCst) {
+            if let Ok(connection) = self.address.connect(self.vigil.clone()) {
                 self.size_bytes
                     .fetch_max(connection.export().size_bytes, SeqCst);
                 return Ok(connection);
@@ -146,7 +183,7 @@ impl Link {
     }
 
     fn pause(&self) {
-        self.has_waited.store(true, SeqCst);
+        self.vigil.has_waited.store(true, SeqCst);
         sleep(RECONNECT_INTERVAL);
     }
 
@@ -181,9 +218,9 @@ impl Link {
     /// Returns once the attachment is known to have ended. A gateway that is away cannot say so, and
     /// the manager is therefore asked whenever requests wait.
     pub(crate) fn watch(&self, api: &Api, volume: &str, serial: &str, host: &str) {
-        while !self.has_ended.load(SeqCst) {
+        while !self.vigil.has_ended.load(SeqCst) {
             sleep(WATCH_INTERVAL);
-            if self.has_waited.swap(false, SeqCst) {
+            if self.vigil.has_waited.swap(false, SeqCst) {
                 tracing::warn!("requests to {volume} have had to wait for the gateway");
                 let has_ended = match Address::fetch(api, volume, host) {
                     Ok(address) => address.secret != self.address.secret,
@@ -196,7 +233,7 @@ impl Link {
                         _ => false,
                     },
                 };
-                self.has_ended.store(has_ended, SeqCst);
+                self.vigil.has_ended.store(has_ended, SeqCst);
             }
         }
         tracing::error!("{volume} was detached while it was in use, so all its requests fail");
@@ -206,13 +243,6 @@ impl Link {
 /// A host's token sees just the volumes that are attached to the host.
 fn is_detached(api: &Api, serial: &str) -> bool {
     (api.list::<Volume>("/volumes")).is_ok_and(|all| all.iter().all(|it| it.serial != serial))
-}
-
-/// The offset and length of each request that it takes to zero these bytes.
-pub(crate) fn zeroing_requests(bytes: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
-    let end = bytes.end;
-    (bytes.step_by(MAX_ZEROING_BYTES as usize))
-        .map(move |start| (start, (end - start).min(MAX_ZEROING_BYTES) as u32))
 }
 
 fn is_hang_up(error: &io::Error) -> bool {

@@ -17,7 +17,7 @@ use crate::file_system::{self, Kind};
 use crate::link::Address;
 use crate::locks::Locks;
 use crate::spec::*;
-use crate::{ApiOptions, Result, bridge, names};
+use crate::{ApiOptions, Result, bridge, formatting, names};
 
 /// A gateway hears of a new size shortly after the manager has agreed to it.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -125,6 +125,9 @@ impl Node {
                 bridge::start(&self.api, volume, &self.host, &backing.0)?;
             }
             let device = backing.device(capability.is_read_only)?;
+            if !capability.is_read_only {
+                formatting::undo_unfinished(&device.path())?;
+            }
             match capability.is_block {
                 true => Ok(()),
                 false => self.mount(volume, &device, staging, &capability),
@@ -170,11 +173,7 @@ impl Node {
                     file_system::MIN_BYTES >> 20
                 )));
             }
-            if let Err(status) = kind.make(device) {
-                // The next attempt must find nothing of this one, even if the bridge has died.
-                file_system::erase(device).or_else(|_| address.erase())?;
-                return Err(status);
-            }
+            formatting::format(device, size_bytes, kind)?;
             tracing::info!("formatted {volume} as {}", kind.name());
         }
 

@@ -4,19 +4,11 @@ Only the plugin is signalled, as by its unit's `KillMode=process`. In the contro
 """
 
 import os
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from api_kit import CONTROL, SMALL_DISKS, ApiCluster, CsiError, Use
 from outcome import playing
 from rig import M, Nbd, verdict
-
-
-def mkfs_runs() -> bool:
-    """Whether one runs in this script's network."""
-    command = ["pgrep", "--ns", str(os.getpid()), "--nslist", "net", "--runstates", "D,R,S", "^mkfs"]
-    return bool(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
-
 
 with playing(), ThreadPoolExecutor() as pool, ApiCluster(**SMALL_DISKS) as c:
     c.add_ballast()
@@ -30,13 +22,13 @@ with playing(), ThreadPoolExecutor() as pool, ApiCluster(**SMALL_DISKS) as c:
     use.attach()
 
     staging = pool.submit(use.stage)
-    c.wait(mkfs_runs)
+    c.wait(lambda: (c.device_figure("inflight", 1) or 0) > 1)
     if CONTROL:
         assert staging.exception()
     c.p["node-g0"].terminate()
     c.p.pop("node-g0").wait()
     assert staging.exception()
-    c.wait(lambda: not mkfs_runs(), 300)
+    c.wait(lambda: not c.device_figure("inflight", 1), 300)
     c.make_room()
 
     try:

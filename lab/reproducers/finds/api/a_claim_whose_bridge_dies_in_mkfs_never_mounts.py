@@ -5,22 +5,10 @@ A rate limit only makes the moment easy to hit. In the control the bridge dies a
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from pathlib import Path
 
 from api_kit import CONTROL, SMALL_DISKS, ApiCluster, CsiError, Use
 from outcome import playing
 from rig import M, say, verdict
-
-
-def writes_done(cluster: ApiCluster) -> int | None:
-    """How many writes the volume's loop device has completed in all its uses."""
-    for path in Path("/sys/block").glob("loop*"):
-        with suppress(OSError):
-            if (path / "loop/backing_file").read_text().startswith(f"{cluster.d}/"):
-                return int((path / "stat").read_text().split()[4])
-    return None
-
 
 with playing(), ThreadPoolExecutor() as pool, ApiCluster(**SMALL_DISKS) as c:
     use = Use(c, c.claim("data", 1024 * M, ""), "")
@@ -29,7 +17,7 @@ with playing(), ThreadPoolExecutor() as pool, ApiCluster(**SMALL_DISKS) as c:
 
     staging, first = pool.submit(use.stage), None
     while not staging.done():
-        done = writes_done(c)
+        done = c.device_figure("stat", 4)
         first = done if first is None else first
         if not CONTROL and done is not None and done >= first + 4:
             break

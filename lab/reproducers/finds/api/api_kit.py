@@ -167,6 +167,14 @@ class ApiCluster(Cluster):
                     found.append(int(path.parent.name))
         return found
 
+    def device_figure(self, file: str, index: int) -> int | None:
+        """A figure of the only volume's loop device: `stat` 4 is the writes done, and `inflight` 1 those under way."""
+        for path in Path("/sys/block").glob("loop*"):
+            with suppress(OSError):
+                if (path / "loop/backing_file").read_text().startswith(f"{self.d}/"):
+                    return int((path / file).read_text().split()[index])
+        return None
+
     def kill_bridges(self) -> None:
         for bridge in self.bridges():
             with suppress(ProcessLookupError):
