@@ -340,3 +340,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2662](2662-a-failed-deletion-of-a-snapshot-takes-effect-after-a-rollback-and-a-restore.md) | A failed deletion of a snapshot takes effect after a rollback and a restore |
 | [2663](2663-writes-hang-after-two-small-servers-are-moved-to-one-rack.md) | Writes hang after two small servers are moved to one rack |
 | [2664](2664-a-hosts-revoked-api-token-is-obeyed-on-a-snapshot.md) | A host's revoked API token is obeyed on a snapshot |
+| [2700](2700-a-repeated-request-confirmed-a-later-snapshot.md) | A repeated request confirmed a later snapshot |
+| [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |

@@ -49,6 +49,8 @@ struct Watcher {
     serving_link: Link,
     /// When its next watch is due.
     expected_at: Option<Instant>,
+    /// When it last lost a link on which it had watched.
+    lost_link_at: Option<Instant>,
     /// How many of its attachments it last said that it can serve, if it has a limit.
     max_volumes: Option<u32>,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
@@ -172,11 +174,15 @@ impl Watchers {
         (self.by_node.get(node)).is_some_and(|it| it.expected_at.is_some())
     }
 
-    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
+    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link, now: Instant) {
         let Some(watcher) = self.by_node.get_mut(node) else {
             return;
         };
-        if watcher.links.remove(&link).is_some() && watcher.serving_link == link {
+        if watcher.links.remove(&link).is_none() {
+            return;
+        }
+        watcher.lost_link_at = Some(now);
+        if watcher.serving_link == link {
             watcher.serving.clear();
         }
     }
@@ -216,9 +222,11 @@ impl Watchers {
             .is_some_and(|watcher| watcher.links.values().any(|&due| now < due))
     }
 
-    /// Whether the node is up, or has yet to call this process and is not very late in that.
+    /// Whether the node is up, or has yet to find this process, or to find it again, and is not very late in that.
     pub(crate) fn may_be_up(&self, node: &str, now: Instant) -> bool {
-        self.is_up(node, now) || !self.has_watched(node) && self.silence(node, now).is_none()
+        let lost_link_at = self.by_node.get(node).and_then(|it| it.lost_link_at);
+        let is_expected = |since| now < lost_link_at.unwrap_or(since).max(since) + MAX_LATENESS;
+        self.is_up(node, now) || self.listening_since.is_none_or(is_expected)
     }
 
     /// The links on which the node may have a watch.
@@ -304,6 +312,19 @@ mod tests {
         assert_eq!(watchers.serving("a", own, now), Some(&None));
         assert_eq!(watchers.serving("a", foreign, now), None);
         assert_eq!(watchers.serving("a", own, now + MAX_SILENCE), None);
+    }
+
+    #[test]
+    fn a_node_between_two_links_may_be_up() {
+        let start = Instant::now();
+        let now = start + 2 * MAX_LATENESS;
+        let mut watchers = Watchers::default();
+        watchers.set_listening(true, start);
+        watchers.handle_watch("a", 7, (now, now), Vec::new(), &[].into());
+        watchers.handle_link_down("a", 7, now);
+
+        assert!(watchers.may_be_up("a", now + MAX_LATENESS / 2));
+        assert!(!watchers.may_be_up("a", now + MAX_LATENESS));
     }
 
     #[test]

@@ -222,7 +222,7 @@ impl Manager {
             Some(&Principal::Server(server)) => {
                 self.liveness.handle_link_down(&self.registry, server, link)
             }
-            Some(Principal::Node(node)) => self.watchers.handle_link_down(node, link),
+            Some(Principal::Node(node)) => self.watchers.handle_link_down(node, link, now),
             _ => {}
         }
     }

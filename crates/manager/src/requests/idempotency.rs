@@ -198,7 +198,7 @@ pub(crate) fn check_not_overtaken(
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 
-/// What the request's names mean now: the id of its volume, and after that the id of an attach's attachment.
+/// What the request's names mean now: the id of its volume, and after that the id of its attachment or snapshot.
 pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
     let volume = match subject(request) {
         Some(Subject::Volume(name) | Subject::DeletedVolume(name) | Subject::Snapshots(name)) => {
@@ -213,10 +213,15 @@ pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
     {
         ids.push(attachment.0);
     }
+    if let AdminRequest::CreateSnapshot(name) | AdminRequest::DeleteSnapshot { name, .. } = request
+        && let Some(pin) = volume.and_then(|it| registry.snapshot_named(it, &name.snapshot))
+    {
+        ids.push(pin.0);
+    }
     ids
 }
 
-/// Refuses a repeat whose response would describe another volume, or have the address of another attachment.
+/// Refuses a repeat whose response would describe another volume or snapshot, or have the address of another attachment.
 pub(crate) fn check_same_ids(
     registry: &Registry,
     applied_to: &[u64],
@@ -225,8 +230,7 @@ pub(crate) fn check_same_ids(
     if (applied_to.iter().zip(ids(registry, request))).all(|(&then, now)| then == now) {
         return Ok(());
     }
-    let message =
-        "this command took effect once, but its name means another volume or attachment by now";
+    let message = "this command took effect once, but its name means another volume, snapshot or attachment by now";
     Err(Refusal::new(RefusalKind::Overtaken, message)
         .hint("see `stonework volume list`; a volume that was renamed keeps the change"))
 }

@@ -39,6 +39,22 @@ fn a_repeat_does_not_describe_the_next_volume_of_its_name() {
 }
 
 #[test]
+fn a_repeat_does_not_describe_the_next_snapshot_of_its_name() {
+    let mut world = World::with_volume(6);
+    let repeats = [create_snapshot("v@s"), delete_snapshot("v@s", false)].map(|request| {
+        let once = world.stamped(request);
+        world.call("manager", once.clone()).unwrap();
+        world.call("manager", once.clone()).unwrap();
+        once
+    });
+
+    world.admin(create_snapshot("v@s")).unwrap();
+    for once in repeats {
+        assert_eq!(world.call("manager", once), Err(RefusalKind::Overtaken));
+    }
+}
+
+#[test]
 fn a_repeated_attach_does_not_get_the_attachment_that_has_replaced_its_own() {
     let mut world = World::with_volume(6);
     world.create("w", MIB).unwrap();
