@@ -342,3 +342,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2664](2664-a-hosts-revoked-api-token-is-obeyed-on-a-snapshot.md) | A host's revoked API token is obeyed on a snapshot |
 | [2700](2700-a-repeated-request-confirmed-a-later-snapshot.md) | A repeated request confirmed a later snapshot |
 | [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |
+| [2702](2702-two-reads-disagree-on-the-order-of-two-sectors.md) | Two reads disagree on the order of two sectors |

@@ -33,7 +33,7 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Create a volume, which takes no space until it is written
+    /// Create a thin volume. Where disks have room, servers set some aside for it while it is open
     Create {
         /// The volume's name, made of letters, digits, '-', '_' and '.'
         name: String,

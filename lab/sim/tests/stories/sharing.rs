@@ -2,7 +2,7 @@
 
 use stonework_lab_sim::{Action, FalseWrite, Lie, NodeId, Setup, Site, Story};
 use stonework_map::ServerId;
-use stonework_volume::Role;
+use stonework_volume::{Reply, Role};
 
 /// Longer than members wait before they drop what is overwritten.
 const BEYOND_THE_GRACE: u64 = 2;
@@ -268,6 +268,36 @@ fn an_entry_stays_until_all_its_sectors_are_overwritten() {
         collect(story);
         let read = story.read(reader, 0);
         story.must_succeed(read);
+    });
+}
+
+#[test]
+#[should_panic(expected = "each read has only the write that the other lacks")]
+fn two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors() {
+    Story::tell(|story| {
+        let [slow_writer, writer, slow_reader, reader] = story.writers();
+        let appends = story.hold_for(slow_writer, Site::Append, 1..6);
+        story.patch(slow_writer, 0..1);
+        let fetches = story.hold_for(slow_reader, Site::Fetch, 0..6);
+        let slow_read = read_without(story, slow_reader, [5]);
+        story.patch(writer, 1..2);
+        let read = read_without(story, reader, [0]);
+        story.wait(1);
+        story.go(appends);
+        story.go(fetches);
+
+        let written = [slow_read, read].map(|read| {
+            story.must_succeed(read.clone());
+            let Some(Ok(Reply::Read { data, .. })) = read.outcome() else {
+                unreachable!("it is a read")
+            };
+            let data = data.into_bytes();
+            [0, 1].map(|sector| data[sector * 512] != 0)
+        });
+        assert!(
+            written != [[true, false], [false, true]],
+            "each read has only the write that the other lacks: {written:?}"
+        );
     });
 }
 
