@@ -3,7 +3,7 @@
 //! An address proves nothing, so a node believes only a peer that shows the manager's key in the
 //! handshake.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ impl ManagerAddress {
         let mut targets: Vec<_> = self
             .addresses
             .iter()
-            .flat_map(|address| address.to_socket_addrs())
+            .flat_map(|address| stonework_net::names::look_up(address))
             .flatten()
             .collect();
         targets.sort_by_key(SocketAddr::is_ipv6);

@@ -1,7 +1,7 @@
 //! One blocking connection, for calls to the manager, where simplicity matters more than speed.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use stonework_base::{NodeKey, PublicKey};
 
 use crate::random::seed_this_thread;
-use crate::{Error, LENGTH_BYTES, socket, tls};
+use crate::{Error, LENGTH_BYTES, names, socket, tls};
 
 /// Keepalives find a vanished peer after this long, even while the connection waits with a longer
 /// timeout.
@@ -145,7 +145,7 @@ impl Connection {
 
 fn dial(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     let mut outcome = Err(socket::no_address(address));
-    for address in address.to_socket_addrs()? {
+    for address in names::look_up(address)? {
         outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, timeout));
     }
     outcome

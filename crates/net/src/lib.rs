@@ -12,6 +12,7 @@
 //! - [`Links`] is any number of non-blocking connections inside the caller's [`mio::Poll`], for the
 //!   data path.
 //! - [`Connection`] is one blocking connection, for calls to the manager.
+//! - [`names`] looks up host names for both.
 //! - [`Spinner`] keeps such a loop awake for input that is about to come.
 //! - [`tls`] has the rustls configurations that both use.
 //! - [`pem`] has a configuration with ordinary certificates, for the ports that outsiders reach.
@@ -26,6 +27,7 @@ mod handshake;
 mod link;
 mod link_table;
 mod links;
+pub mod names;
 mod options;
 mod outbox;
 pub mod pem;

@@ -1,17 +1,17 @@
 //! Looks up host names without blocking the event loop.
 //!
-//! The system's resolver blocks, and may take many seconds. So each lookup runs on a short-lived
+//! A name's first lookup blocks, and may take many seconds. So each lookup runs on a short-lived
 //! thread of its own, where one slow name holds up no other, and wakes the poll through a pipe.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 
 use crate::link_table::LinkId;
-use crate::socket;
+use crate::names;
 
 const MAX_LOOKUPS: usize = 64;
 
@@ -53,13 +53,9 @@ impl Resolver {
         std::thread::Builder::new()
             .name("lookup".into())
             .spawn(move || {
-                let address = name.to_socket_addrs().and_then(|addresses| {
-                    let mut addresses: Vec<_> = addresses.collect();
+                let address = names::look_up(&name).map(|mut addresses| {
                     addresses.sort_by_key(SocketAddr::is_ipv6);
-                    addresses
-                        .get(attempt % addresses.len().max(1))
-                        .copied()
-                        .ok_or_else(|| socket::no_address(&name))
+                    addresses[attempt % addresses.len()]
                 });
                 if sender.send((link, address)).is_ok() {
                     let _ = (&*wake_sender).write(&[0]);

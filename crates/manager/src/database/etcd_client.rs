@@ -9,7 +9,11 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use stonework_control::DatabaseSpace;
+use stonework_net::names;
+use ureq::http::Uri;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use super::interface::{DatabaseError, Row};
 use crate::config::EtcdConfig;
@@ -50,6 +54,30 @@ struct Header {
 struct Pair {
     key: String,
     value: String,
+}
+
+/// ureq looks a member's name up for every call, even on an open connection, and the manager's loop waits for that.
+#[derive(Debug)]
+struct KnownNames;
+
+impl Resolver for KnownNames {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        _: &ureq::config::Config,
+        _: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let name = host_and_port(uri).ok_or(ureq::Error::HostNotFound)?;
+        let mut addresses = self.empty();
+        for address in names::look_up(&name)? {
+            _ = addresses.try_push(address);
+        }
+        Ok(addresses)
+    }
+}
+
+fn host_and_port(uri: &Uri) -> Option<String> {
+    DefaultResolver::host_and_port(uri.scheme()?, uri.authority()?)
 }
 
 /// Each call asks one member once. After a failure, the next call asks the next member.
@@ -106,7 +134,6 @@ impl Client {
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
-            // A timeout on resolving names would cost a thread for each call.
             .timeout_connect(Some(timeout))
             .timeout_send_body(Some(timeout))
             .timeout_recv_response(Some(timeout))
@@ -116,8 +143,11 @@ impl Client {
             .iter()
             .map(|endpoint| endpoint.trim_end_matches('/').into())
             .collect();
+        // The next member is first asked when one has failed, and little of the lease is left by then.
+        let uris = config.endpoints.iter().filter_map(|it| it.parse().ok());
+        (uris.filter_map(|uri| host_and_port(&uri))).for_each(|name| names::look_ahead(&name));
         Ok(Self {
-            agent: agent.build().into(),
+            agent: ureq::Agent::with_parts(agent.build(), DefaultConnector::new(), KnownNames),
             endpoints,
             current: 0,
         })
