@@ -23,6 +23,9 @@ const DEADLINE: Duration = Duration::from_secs(5);
 const OVERDUE: Duration = Duration::from_millis(50);
 const OVERDUE_PATIENCES: u32 = 8;
 
+/// A hedge is considered at least this often, since the patience outlives the load that has stretched it.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
 /// Some rows of each column.
 pub(crate) type Grid = [Rows; MAX_WIDTH];
 
@@ -207,7 +210,7 @@ impl<'a> Gather<'a> {
                 .requests
                 .iter()
                 .find(|request| request.state == State::Awaited);
-            let patience = self.reader.peers.patience(self.reader.class);
+            let patience = (self.reader.peers.patience(self.reader.class)).min(MAX_HEDGE_DELAY);
             let hedge_due = oldest.map(|oldest| (oldest.sent + patience).max(self.next_hedge));
             let may_substitute = self.has_met_substitute() && !self.wants_images;
             if oldest.is_none() && (may_substitute || !self.has_hope()) {
@@ -223,7 +226,9 @@ impl<'a> Gather<'a> {
                     }
                 }
                 None if context.now() < self.deadline => self.hedge(patience),
-                None if self.awaits_a_correct_server() => self.deadline = context.now() + DEADLINE,
+                None if self.awaits_a_correct_server() => {
+                    self.deadline = context.now() + MAX_HEDGE_DELAY
+                }
                 None => return Err(Unavailable),
             }
         }
@@ -367,12 +372,20 @@ impl<'a> Gather<'a> {
             return;
         };
 
+        let age = now - oldest.sent;
+        if age >= OVERDUE && !self.has_prompter_sources(oldest.source, age) {
+            self.next_hedge = now + (age / 8).min(MAX_HEDGE_DELAY);
+            if self.is_worth_waiting_for(oldest.source) {
+                self.deadline = now + DEADLINE;
+            }
+            return;
+        }
+
         // Nobody waits for a background read, so it leaves the budget to the guests.
         let has_budget = self.reader.class != Class::Background
-            && peers.may_hedge(now - oldest.sent >= peers::limit(patience));
+            && peers.may_hedge(age >= peers::limit(patience));
         let overdue = oldest.sent + OVERDUE.max(OVERDUE_PATIENCES * patience).min(DEADLINE / 4);
         if !has_budget && now < overdue {
-            let age = now - oldest.sent;
             let limit = peers::limit(patience);
             self.next_hedge = overdue.min(oldest.sent + if age < limit { limit } else { 2 * age });
             return;
@@ -385,6 +398,30 @@ impl<'a> Gather<'a> {
         if has_budget {
             peers.note_requests(self.requests.len() - earlier, true);
         }
+    }
+
+    /// To start afresh would only join the same queue again, unless the group has other members by now.
+    /// But a background read's caller has other work, which servers that are gone must not hold up.
+    fn is_worth_waiting_for(&self, source: Source) -> bool {
+        let Reader {
+            session,
+            group,
+            class,
+            ..
+        } = self.reader;
+        session.credentials().group(group.id) == Some(group)
+            && (*class != Class::Background || session.context().is_answering(source.server))
+    }
+
+    /// Whether others could soon stand in for a source that has been silent for this long.
+    fn has_prompter_sources(&self, late: Source, silence: Duration) -> bool {
+        let Reader { peers, class, .. } = *self.reader;
+        let is_prompter = |column: &u8| {
+            let mut sources = self.reader.sources(*column);
+            sources.any(|it| it.index != late.index && peers.is_prompter(it.server, class, silence))
+        };
+        is_prompter(&late.column)
+            || self.reader.columns().filter(is_prompter).count() >= self.part.shape.code().data()
     }
 
     /// Sends what is needed beside the leaves that are held and the requests that are awaited.

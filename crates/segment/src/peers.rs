@@ -1,12 +1,14 @@
 //! Whom a read asks, and how long it waits before it asks others.
 //!
 //! Going round a server takes m requests in place of one. That hides a server that stalls, but on a
-//! busy cluster, where every server is late at times, it would multiply the load. Three rules keep the
+//! busy cluster, where every server is late at times, it would multiply the load. Four rules keep the
 //! two apart.
 //!
 //! - A read's **patience** is what the median server needs, so it grows when all are slow, and no
 //!   minority can stretch it.
 //! - **Hedges** have a budget, which ordinary requests earn.
+//! - A read that has waited long is hedged only if m other servers are **prompter**, which they are not
+//!   when all have long queues.
 //! - A server is **avoided** only when it is late far more often than the median server.
 //!   Probes that no guest waits for then find out when it is well again.
 //!
@@ -29,7 +31,7 @@ use stonework_wire::{Body, Priority, Refusal};
 /// The patience until a server has answered, and its bounds.
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const MIN_PATIENCE: Duration = Duration::from_micros(100);
-const MAX_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The budget is in credits. An ordinary request earns one, and a hedge's request costs this many.
 const HEDGE_CREDITS: i64 = 8;
@@ -67,7 +69,7 @@ const STALL: Duration = Duration::from_millis(200);
 const ACCUSATION_STALLS: u64 = 4;
 const MAX_STALL_GAP: Duration = Duration::from_secs(20);
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server is accused once every probe has been late for this long, and so many have.
 const ACCUSATION_DELAY: Duration = Duration::from_secs(3);
 const ACCUSATION_PROBES: u32 = 3;
@@ -160,6 +162,8 @@ struct Peer {
 struct RoundTrip {
     mean_ns: u64,
     deviation_ns: u64,
+    /// The last two samples.
+    latest: [Duration; 2],
 }
 
 impl RoundTrip {
@@ -168,10 +172,12 @@ impl RoundTrip {
         let first = Self {
             mean_ns: sample_ns,
             deviation_ns: sample_ns / 2,
+            latest: [sample; 2],
         };
         earlier.map_or(first, |earlier| Self {
             mean_ns: (15 * earlier.mean_ns + sample_ns) / 16,
             deviation_ns: (15 * earlier.deviation_ns + sample_ns.abs_diff(earlier.mean_ns)) / 16,
+            latest: [earlier.latest[1], sample],
         })
     }
 
@@ -252,6 +258,14 @@ impl Peers {
     /// How long an answer may take before it is worth asking others.
     pub(crate) fn patience(&self, class: Class) -> Duration {
         self.state.borrow().patience[class as usize].duration
+    }
+
+    /// Whether the server would probably answer clearly sooner than one that has been silent for this long.
+    pub(crate) fn is_prompter(&self, server: ServerId, class: Class, silence: Duration) -> bool {
+        let state = self.state.borrow();
+        let round_trip = (state.servers.get(&server)).and_then(|it| it.round_trips[class as usize]);
+        let lately = round_trip.map_or(Duration::ZERO, |it| it.latest[0].min(it.latest[1]));
+        limit(lately.max(self.context.longest_read(server, class.priority()))) < silence
     }
 
     /// Whether the budget allows a hedge. Half of it is kept for requests that are past the [`limit`].
@@ -391,14 +405,15 @@ impl Peers {
         if self.with_peer(server, |peer| peer.next_probe > sent) {
             return;
         }
-        self.with_peer(server, |peer| peer.next_probe = sent + 2 * PROBE_TIMEOUT);
+        let timeout = limit(self.patience(class)).max(MIN_PROBE_TIMEOUT);
+        self.with_peer(server, |peer| peer.next_probe = sent + 2 * timeout);
 
         let mut round = session.round(class.priority());
         round.send(server, body, Bytes::new());
         let peers = self.clone();
         let probe = async move {
             let answer = async { while round.next().await.result == Err(Refusal::Busy) {} };
-            let answer = peers.context.timeout(PROBE_TIMEOUT, answer).await;
+            let answer = peers.context.timeout(timeout, answer).await;
             peers.end_probe(server, class, sent, answer.is_some());
         };
         self.context.spawn(probe).detach();

@@ -1,4 +1,8 @@
 //! The requests that wait for an answer, and their retransmission.
+//!
+//! A request that has no answer may be lost, but more often it waits in a queue, which copies would only
+//! lengthen. So it is sent again only if its server has answered a later one and is not still at earlier ones,
+//! or if it is the latest that the server has left unanswered. The answer to that one then releases the rest.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -7,6 +11,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use stonework_map::ServerId;
 use stonework_wire::{Body, Priority, Refusal, Reply, Request, Response};
 
@@ -20,6 +25,9 @@ const LONGEST_RESEND: Duration = Duration::from_secs(4);
 /// A refusal often has a cause that is about to pass, such as a server's admission.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
+
+/// The ages of the waiting reads are worked out at most this often, since that takes a look at every call.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A request's body and payload.
 pub(crate) type Question = (Body, Bytes);
@@ -48,6 +56,8 @@ struct Call {
     server: ServerId,
     body: Body,
     payload: Bytes,
+    /// When it was first sent.
+    sent_at: Option<Time>,
     due: Time,
     silences: u32,
     refusals: u32,
@@ -71,6 +81,7 @@ impl Call {
             server,
             body,
             payload,
+            sent_at: None,
             due,
             silences: 0,
             refusals: 0,
@@ -82,6 +93,7 @@ impl Call {
     fn transmit(&mut self, id: u64, now: Time) -> (ServerId, Request) {
         let (volume, revision, shown) = self.inbox.session.envelope(self.server);
         self.due = now + doubled(FIRST_RESEND, self.silences, LONGEST_RESEND);
+        self.sent_at.get_or_insert(now);
         self.is_refused = false;
         self.has_shown = shown.is_some();
         let (body, payload) = (self.body.clone(), self.payload.clone());
@@ -98,6 +110,11 @@ impl Call {
                 payload,
             },
         )
+    }
+
+    /// Whether it has been sent, and nothing has come of that yet.
+    fn is_unanswered(&self) -> bool {
+        self.sent_at.is_some() && !self.is_refused
     }
 
     fn answer(&self, result: Result<Reply, Refusal>, payload: Bytes) -> Answer {
@@ -124,6 +141,10 @@ pub(crate) struct Calls {
     waiting: BTreeMap<u64, Box<Call>>,
     unsent: VecDeque<(ServerId, Request)>,
     replies: BTreeMap<ServerId, Replies>,
+    /// The highest id that each server has granted or refused.
+    highest_answered: FxHashMap<ServerId, u64>,
+    /// When each server's oldest unanswered read was sent, by whether that is a guest's, and when that was so.
+    oldest_reads: (FxHashMap<(ServerId, bool), Time>, Time),
     /// No call is due before this.
     next_due: Option<Time>,
 }
@@ -135,6 +156,8 @@ impl Calls {
             waiting: BTreeMap::new(),
             unsent: VecDeque::new(),
             replies: BTreeMap::new(),
+            highest_answered: FxHashMap::default(),
+            oldest_reads: Default::default(),
             next_due: None,
         }
     }
@@ -190,7 +213,27 @@ impl Calls {
         (self.replies.get(&server)).is_some_and(|replies| replies.are_recent(now))
     }
 
+    pub fn longest_read(&mut self, server: ServerId, priority: Priority, now: Time) -> Duration {
+        let (oldest, surveyed_at) = &mut self.oldest_reads;
+        if now >= *surveyed_at + SURVEY_INTERVAL {
+            *surveyed_at = now;
+            oldest.clear();
+            for call in self.waiting.values() {
+                if let (Body::Get { .. } | Body::GetPart { .. }, Some(sent_at), 0) =
+                    (&call.body, call.sent_at, call.refusals)
+                {
+                    let is_guests = call.inbox.priority == Priority::Guest;
+                    oldest.entry((call.server, is_guests)).or_insert(sent_at);
+                }
+            }
+        }
+        let sent_at = oldest.get(&(server, priority == Priority::Guest));
+        sent_at.map_or(Duration::ZERO, |&sent_at| now - sent_at)
+    }
+
     pub fn handle_response(&mut self, server: ServerId, response: Response, now: Time) {
+        let highest = self.highest_answered.entry(server).or_default();
+        *highest = response.id.max(*highest);
         if response.result.is_ok() {
             (self.replies.entry(server))
                 .and_modify(|replies| replies.note(response.id, now))
@@ -255,10 +298,16 @@ impl Calls {
         if self.next_due.is_none_or(|due| due > now) {
             return;
         }
+        let unanswered = self.waiting.iter().filter(|(_, call)| call.is_unanswered());
+        let latest = FxHashMap::from_iter(unanswered.map(|(&id, call)| (call.server, id)));
         for (&id, call) in self.waiting.iter_mut().filter(|(_, call)| call.due <= now) {
-            // A copy would only lengthen the queue in which the request waits.
-            let replies = self.replies.get(&call.server);
-            if !call.is_refused && replies.is_some_and(|it| it.are_before(id, now)) {
+            let is_queued = || {
+                let is_overtaken =
+                    (self.highest_answered.get(&call.server)).is_some_and(|&it| it >= id);
+                !is_overtaken && latest[&call.server] != id
+                    || (self.replies.get(&call.server)).is_some_and(|it| it.are_before(id, now))
+            };
+            if call.is_unanswered() && is_queued() {
                 call.due = now + FIRST_RESEND;
                 continue;
             }

@@ -129,6 +129,11 @@ impl Context {
         self.0.calls.borrow().is_answering(server, self.now())
     }
 
+    /// How long the server's oldest unanswered read of a part has waited, among those of this priority.
+    pub fn longest_read(&self, server: ServerId, priority: stonework_wire::Priority) -> Duration {
+        (self.0.calls.borrow_mut()).longest_read(server, priority, self.now())
+    }
+
     /// Reports a server's misbehaviour to the admin.
     pub fn accuse(&self, server: ServerId, misbehaviour: Misbehaviour) {
         self.report(Accusation {

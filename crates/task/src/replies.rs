@@ -7,8 +7,9 @@ use crate::Time;
 /// Two of these are shorter than the wait before a resend, so a lost request waits no longer for them.
 const SPAN: Duration = Duration::from_millis(450);
 
-/// A server counts as answering for this long after a reply.
-const SILENCE: Duration = Duration::from_secs(4);
+/// A server counts as answering for this long after a reply. That is longer than a read takes to give up and
+/// begin again, so the late replies to one attempt keep the next one waiting.
+const SILENCE: Duration = Duration::from_secs(7);
 
 /// One server's latest replies.
 pub(crate) struct Replies {
@@ -64,6 +65,6 @@ mod tests {
         }
         assert!(!replies.are_before(500, at(5900)));
         assert!(replies.are_recent(at(8000)) && !replies.are_before(2000, at(8000)));
-        assert!(!replies.are_recent(at(10_000)));
+        assert!(!replies.are_recent(at(13_000)));
     }
 }

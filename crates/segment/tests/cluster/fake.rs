@@ -1,6 +1,6 @@
 //! Fake servers on a simulated clock, each of which can be told to misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub struct Server {
     pub delay: Box<Delay>,
     pub parts: BTreeMap<(SegmentId, u8), PartImage>,
     pub requests: usize,
+    /// The same without copies.
+    pub request_ids: BTreeSet<u64>,
 }
 
 pub struct Cluster {
@@ -100,6 +102,7 @@ impl Cluster {
             delay: Box::new(|_, random| ROUND_TRIP.mul_f64(random.random_range(0.85..1.15))),
             parts: BTreeMap::new(),
             requests: 0,
+            request_ids: BTreeSet::new(),
         };
         let servers: Vec<_> = (0..=code.width()).map(server).collect();
         let groups = vec![Group {
@@ -268,6 +271,7 @@ impl Cluster {
         let (now, order, group) = (self.now(), self.requests(), &self.groups[0]);
         let server = &mut self.servers[id.0 as usize];
         server.requests += 1;
+        server.request_ids.insert(request.id);
         if server.fault == Some(Fault::Silent) || self.driver.context().is_down(id) {
             return;
         }

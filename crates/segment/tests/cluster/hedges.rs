@@ -9,7 +9,7 @@ use stonework_map::{Code, Line, Misbehaviour};
 use stonework_task::Time;
 use stonework_wire::Priority;
 
-use crate::fake::{Cluster, ROUND_TRIP};
+use crate::fake::{Cluster, Fault, ROUND_TRIP};
 
 const DEPTH: usize = 16;
 
@@ -33,12 +33,16 @@ fn warm(code: Code) -> (Cluster, Vec<Line>) {
 }
 
 fn load(cluster: &mut Cluster, lines: &[Line], reads: usize) -> Outcome {
+    load_at_depth(cluster, lines, reads, DEPTH)
+}
+
+fn load_at_depth(cluster: &mut Cluster, lines: &[Line], reads: usize, depth: usize) -> Outcome {
     let (segments, lines, before) = (cluster.segments.clone(), lines.to_vec(), cluster.requests());
     let times = cluster.run(async move {
         let context = segments.session().context();
         let guest = async |_| {
             let mut times = Vec::new();
-            for _ in 0..reads / DEPTH {
+            for _ in 0..reads / depth {
                 let line = &lines[usize::from(context.random::<u16>()) % lines.len()];
                 let (block, start) = (
                     context.random::<u16>() % line.shape.blocks() as u16,
@@ -52,7 +56,7 @@ fn load(cluster: &mut Cluster, lines: &[Line], reads: usize) -> Outcome {
             }
             times
         };
-        join_all((0..DEPTH).map(guest)).await
+        join_all((0..depth).map(guest)).await
     });
 
     let mut times = times.concat();
@@ -116,6 +120,48 @@ fn a_busy_cluster_gets_few_hedges_and_no_accusations() {
             assert_eq!(cluster.accusations(), []);
         }
     }
+}
+
+/// Does one request at a time.
+fn hard_disk(seek: Duration) -> impl FnMut(Time, &mut ChaCha8Rng) -> Duration {
+    let mut free_at = Time::ZERO;
+    move |now, _| {
+        free_at = free_at.max(now) + seek;
+        free_at - now
+    }
+}
+
+#[test]
+fn long_queues_at_every_disk_cause_no_more_requests_and_no_accusations() {
+    for (depth, has_silent_server) in [(512, false), (4096, false), (16_384, false), (4096, true)] {
+        let (mut cluster, lines) = warm(Code::default());
+        for server in &mut cluster.servers {
+            server.delay = Box::new(hard_disk(Duration::from_millis(8)));
+        }
+        cluster.servers[2].fault = has_silent_server.then_some(Fault::Silent);
+        let outcome = load_at_depth(&mut cluster, &lines, 32_768, depth);
+
+        // Each of the silent server's blocks takes four more requests.
+        let most = if has_silent_server { 2.0 } else { 1.3 };
+        assert!(outcome.requests_per_read <= most, "{depth}: {outcome:?}");
+        let accusations = cluster.accusations();
+        assert!(accusations.iter().all(|it| has_silent_server && it.0 == 2));
+    }
+}
+
+#[test]
+fn a_lone_reader_soon_stops_hedging_if_other_hosts_keep_every_queue_long() {
+    let (mut cluster, lines) = warm(Code::default());
+    for server in &mut cluster.servers {
+        server.delay = Box::new(|_, _| Duration::from_secs(3));
+    }
+    load_at_depth(&mut cluster, &lines, 400, 1);
+
+    // The copies that find out whether a request is lost cost a server no read.
+    (cluster.servers.iter_mut()).for_each(|it| it.request_ids.clear());
+    load_at_depth(&mut cluster, &lines, 40, 1);
+    let requests = cluster.servers.iter().map(|it| it.request_ids.len());
+    assert_eq!(requests.sum::<usize>(), 40);
 }
 
 #[test]
