@@ -4,8 +4,8 @@
 
 **How it showed.** A gateway crashed with 2,400 small writes in the log, on disks of 20 ms an operation, and an admin asked for a snapshot (P7, P22).
 
-**Cause.** The close needs 49 s, and keeps no progress. The gateway is deposed after `PIN_PATIENCE`, and deposes the steward after `STEWARDS_TURN`.
+**Cause.** The close needed 49 s, and an interrupted one keeps nothing. The gateway was deposed after `PIN_PATIENCE`, and deposed the steward after `STEWARDS_TURN`.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** The steward's turn now lasts while it makes progress ([2524](2524-volumes-never-open-after-their-gateways-crash.md)).
 
-**Test.** `lab/reproducers/finds/slow/a_volume_never_opens_on_slow_disks_while_a_snapshot_waits.py`, which is expected to fail.
+**Test.** `a_slow_close_ends_while_a_snapshot_waits`, and `lab/reproducers/finds/slow/a_volume_never_opens_on_slow_disks_while_a_snapshot_waits.py`.

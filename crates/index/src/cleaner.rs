@@ -25,7 +25,7 @@ const PARTS_PER_CHANGE: u64 = 16;
 /// about a MiB.
 const MAX_QUICK_COST: u64 = 4096;
 
-/// Nobody can read during a close, and the manager begins the steward's work anew if it takes minutes.
+/// Nobody can read during a close, and the manager begins the steward's work anew if it stalls for minutes.
 const MAX_CLOSING_WALK: Duration = Duration::from_secs(20);
 
 /// A cleaning chooses among the emptiest victims that have so many times the blocks that it copies.

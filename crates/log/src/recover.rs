@@ -137,6 +137,7 @@ async fn fetch(closer: &Inquiry<'_>, entry: EntryName) -> Option<Recovered> {
     let Ok(counted) = decision.await else {
         unreachable!("only a reader is overtaken");
     };
+    closer.session.note_progress();
     counted.map(|counted| Recovered {
         name: entry,
         kind: counted.header.kind,

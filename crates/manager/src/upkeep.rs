@@ -10,6 +10,10 @@
 //! which is silent, or deaf to a demand. Time counts against a holder only while a close could succeed.
 //! A correct holder loses only time by it, since it opens the volume again.
 //!
+//! A close that is interrupted begins again from nothing, and on slow disks it can outlast any fixed limit.
+//! So the steward's limits count from its last progress, and all closers' limits double with each of its
+//! attempts that ends without a commit. A holder's word on its own progress counts for nothing, since it may lie.
+//!
 //! A review of a whole fleet at once would hold up every petition, and so would the commits that it can call
 //! for. So a tick reviews only some of the volumes, in turn, and as many of those that are *awaited*: somebody
 //! may be waiting for them. The time between two reviews never counts against a holder.
@@ -47,11 +51,14 @@ const URGENT_PATIENCE: Duration = Duration::from_secs(30);
 const PIN_PATIENCE: Duration = Duration::from_secs(10);
 const ABSENT_PIN_PATIENCE: Duration = Duration::from_millis(250);
 
-/// How long a holder that the steward has deposed must leave the volume to it.
+/// A holder that the steward has deposed must leave the volume to it, until it has made no progress for this long.
 const STEWARDS_TURN: Duration = Duration::from_secs(30);
 
-/// A close that takes longer begins again, with the newest records.
-const LONGEST_CLOSE: Duration = Duration::from_secs(120);
+/// The steward's work begins again, behind that on other volumes, if it has made no progress for this long.
+const LONGEST_STALL: Duration = Duration::from_secs(120);
+
+/// How often the closers' limits double. A close that can never end must still give up its place.
+const MAX_DOUBLINGS: u32 = 5;
 
 /// A shared log is closed once it has had entries for this long, since no holder commits them.
 const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(30);
@@ -109,6 +116,8 @@ struct Watch {
     owed_pin: Option<(PinId, Instant)>,
     /// Its closer needs more room than any but the steward gets.
     needs_steward: bool,
+    /// How often the steward's work has been interrupted since the last commit.
+    interruptions: u32,
     /// Since when a member has said that the holder stores more than its quota.
     littered_since: Option<Instant>,
     retired_at: Option<Instant>,
@@ -120,10 +129,24 @@ struct Watch {
     flattened: Option<(Option<u64>, Instant)>,
 }
 
+impl Watch {
+    /// By what the closers' limits are multiplied.
+    fn stretch(&self) -> u32 {
+        1 << self.interruptions.min(MAX_DOUBLINGS)
+    }
+
+    /// The holder's time starts anew, should it get the volume back from a steward that is stuck.
+    fn note_interruption(&mut self) {
+        self.interruptions = self.interruptions.saturating_add(1);
+        (self.owing_since, self.debt, self.owed_pin) = (None, None, None);
+    }
+}
+
 struct Settling {
     /// The generation that the steward's follows.
     after: Generation,
-    since: Instant,
+    progressed_at: Instant,
+    stretch: u32,
     has_deposed_a_holder: bool,
 }
 
@@ -218,6 +241,11 @@ impl Upkeep {
             watch.written_at = None;
             watch.needs_steward = false;
         }
+        if old.view.commit != new.view.commit
+            && let Some(watch) = self.watches.get_mut(&new.id)
+        {
+            watch.interruptions = 0;
+        }
         if new.user.is_none() {
             self.due.insert(new.id);
         } else if new.log.is_fenced || new.is_overcounted() {
@@ -248,10 +276,29 @@ impl Upkeep {
         seen.1
     }
 
+    /// The steward has got on with the work that began after this generation.
+    pub(crate) fn handle_progress(&mut self, volume: VolumeId, after: Generation, now: Instant) {
+        if let Some(settling) = self
+            .settling
+            .get_mut(&volume)
+            .filter(|it| it.after == after)
+        {
+            settling.progressed_at = now;
+        }
+    }
+
     /// The steward has ended the work that began after this generation.
-    pub(crate) fn handle_settled(&mut self, volume: VolumeId, after: Generation) {
+    pub(crate) fn handle_settled(
+        &mut self,
+        registry: &Registry,
+        volume: VolumeId,
+        after: Generation,
+    ) {
         if self.is_settling(volume, after) {
             self.settling.remove(&volume);
+            if registry.volume(volume).log.is_fenced {
+                self.watch(volume).note_interruption();
+            }
             // Others may be waiting for its place.
             self.is_review_due |= self.settling.len() + 1 == MAX_CLOSES;
         }
@@ -272,7 +319,9 @@ impl Upkeep {
     /// A deaf holder that opened the volume again at once could put its commit off for ever.
     pub(crate) fn is_reserved_for_steward(&self, volume: &Volume, now: Instant) -> bool {
         let settling = self.settling.get(&volume.id).filter(|_| !volume.is_idle());
-        settling.is_some_and(|it| it.has_deposed_a_holder && now < it.since + STEWARDS_TURN)
+        settling.is_some_and(|it| {
+            it.has_deposed_a_holder && now < it.progressed_at + it.stretch * STEWARDS_TURN
+        })
     }
 
     pub(crate) fn review(
@@ -421,8 +470,11 @@ impl Upkeep {
         let steward = registry.meta.manager;
         if let Some(settling) = self.settling.get(&id) {
             let is_stewards = volume.generation == settling.after || volume.is_used_by(&steward);
-            if is_stewards && now < settling.since + LONGEST_CLOSE {
+            if is_stewards && now < settling.progressed_at + settling.stretch * LONGEST_STALL {
                 return;
+            }
+            if is_stewards || volume.log.is_fenced {
+                self.watch(id).note_interruption();
             }
             self.settling.remove(&id);
             commands.push(StewardCommand::StopSettling(id));
@@ -463,11 +515,13 @@ impl Upkeep {
                 "the steward deposes a holder that is silent, or does not commit"
             );
         }
+        let stretch = self.watches.get(&id).map_or(1, Watch::stretch);
         self.settling.insert(
             id,
             Settling {
                 after: volume.generation,
-                since: now,
+                progressed_at: now,
+                stretch,
                 has_deposed_a_holder,
             },
         );
@@ -518,7 +572,7 @@ impl Upkeep {
         let pin = entry.demanded_pins().next().filter(|_| !is_excused);
         watch.owed_pin = pin.map(|id| watch.owed_pin.filter(|it| it.0 == id).unwrap_or((id, now)));
         let pin_patience = match is_in_touch && volume.user.is_some() {
-            true => PIN_PATIENCE,
+            true => watch.stretch() * PIN_PATIENCE,
             false => ABSENT_PIN_PATIENCE,
         };
         let is_pin_overdue = (watch.owed_pin).is_some_and(|(_, since)| now - since > pin_patience);
@@ -528,9 +582,9 @@ impl Upkeep {
         let patience = if is_absent {
             SILENT_PATIENCE.min(grace)
         } else if registry.mode(id) != Mode::Sole || placer.quotas.is_pressed(id) {
-            URGENT_PATIENCE.min(grace)
+            watch.stretch() * URGENT_PATIENCE.min(grace)
         } else {
-            grace
+            grace.saturating_mul(watch.stretch())
         };
         !is_excused
             && (watch.needs_steward

@@ -92,6 +92,7 @@ impl Segments {
                 )
                 .await
                 {
+                    session.note_progress();
                     return certified;
                 }
                 segment = space.move_on(segment);
@@ -124,7 +125,7 @@ impl Segments {
     /// server, or is decoded from m others if that one is late or lies.
     ///
     /// It fails only when so many servers have refused, lied or gone down that a row cannot be decoded,
-    /// or after some seconds.
+    /// or have been silent for some seconds while others were not.
     pub async fn read(
         &self,
         line: &Line,

@@ -22,6 +22,7 @@ struct State {
     /// The servers that have been sent the present records.
     shown_to: RefCell<FxHashSet<ServerId>>,
     is_revoked: Cell<bool>,
+    has_progressed: Cell<bool>,
     changed: Signal,
 }
 
@@ -43,6 +44,7 @@ impl Session {
             credentials: Rc::new(credentials).into(),
             shown_to: Default::default(),
             is_revoked: Cell::new(false),
+            has_progressed: Cell::new(false),
             changed: Signal::default(),
         }))
     }
@@ -72,6 +74,16 @@ impl Session {
     /// cut off from the manager has no other way to know.
     pub fn is_revoked(&self) -> bool {
         self.0.is_revoked.get()
+    }
+
+    /// Notes a step of which a close or a commit has only so many. A step that a retry repeats is none.
+    pub fn note_progress(&self) {
+        self.0.has_progressed.set(true);
+    }
+
+    /// Whether there has been [such a step](Self::note_progress) since the last call.
+    pub fn take_progress(&self) -> bool {
+        self.0.has_progressed.take()
     }
 
     /// Is notified whenever the credentials or the newest record may have changed.

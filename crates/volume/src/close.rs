@@ -44,8 +44,13 @@ pub struct Findings {
 
 /// The steward's work: opens the volume in the generation after that of these credentials, and closes its
 /// log, or cleans it if it was idle. It leaves the volume idle, or shared if the manager wants that.
-/// It ends early if somebody else gets the volume.
-pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentials) {
+/// It ends early if somebody else gets the volume. `on_progress` is called from time to time while it gets on.
+pub async fn settle(
+    resources: Resources,
+    tuning: Tuning,
+    credentials: Credentials,
+    on_progress: impl Fn(),
+) {
     let (context, after) = (&resources.context, credentials.volume.generation);
     let manager = Petitioner::new(Session::new(context, credentials), tuning);
 
@@ -64,6 +69,9 @@ pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentia
         let refresh = async {
             loop {
                 context.sleep(tuning.patience).await;
+                if manager.session().take_progress() {
+                    on_progress();
+                }
                 manager.ask(Petition::Refresh).await;
             }
         };

@@ -452,7 +452,7 @@ impl Manager {
         let work = async move {
             let credentials = manager.credentials();
             let credentials = manager.facts.borrow().sharers.for_steward(credentials);
-            settle(resources, manager.setup.tuning, credentials).await;
+            settle(resources, manager.setup.tuning, credentials, || ()).await;
             manager.is_settling.set(false);
         };
         self.context.spawn(work).detach();

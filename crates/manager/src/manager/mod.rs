@@ -275,7 +275,12 @@ impl Manager {
                     },
                 );
             }
-            StewardReport::Settled { volume, after } => self.upkeep.handle_settled(volume, after),
+            StewardReport::Progress { volume, after } => {
+                (self.upkeep).handle_progress(volume, after, self.liveness.now())
+            }
+            StewardReport::Settled { volume, after } => {
+                self.upkeep.handle_settled(&self.registry, volume, after)
+            }
             StewardReport::Accusation(accusation) => {
                 self.suspects
                     .handle_accusations(&self.registry, &self.liveness, key, &[accusation])

@@ -71,6 +71,8 @@ pub enum StewardReport {
     Outdated(Verified<Volume>),
     /// A closer asks for something.
     Petition(PetitionId, VolumeId, Petition),
+    /// The work that began after this generation has got on.
+    Progress { volume: VolumeId, after: Generation },
     /// The work that began after this generation has ended, with a close or without.
     Settled { volume: VolumeId, after: Generation },
     /// A server has misbehaved.
@@ -133,7 +135,18 @@ impl Steward {
                 let resources = self
                     .resources
                     .get_or_init(|| Resources::new(context, MEMORY_BYTES));
-                let close = stonework_volume::settle(resources.clone(), self.tuning, credentials);
+                let reports = self.reports.clone();
+                let on_progress = move || {
+                    reports
+                        .borrow_mut()
+                        .push_back(StewardReport::Progress { volume, after })
+                };
+                let close = stonework_volume::settle(
+                    resources.clone(),
+                    self.tuning,
+                    credentials,
+                    on_progress,
+                );
                 let work = async move {
                     close.await;
                     StewardReport::Settled { volume, after }

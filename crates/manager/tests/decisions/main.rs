@@ -38,6 +38,7 @@ mod retirement;
 mod reviews;
 mod rights;
 mod slow_clocks;
+mod slow_disks;
 mod small_disks;
 mod snapshots;
 mod space;

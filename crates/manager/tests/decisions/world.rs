@@ -1,6 +1,7 @@
 //! A whole cluster on one thread, in which messages take no time unless they are made [late]. Every record
 //! that the manager signs is checked against the rules.
 
+mod hard_disk;
 mod late;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -75,6 +76,7 @@ pub struct Server {
     pub is_faulty: bool,
     /// How long its disk takes to make anything durable.
     pub disk_delay: Duration,
+    pub hard_disk: hard_disk::HardDisk,
     pub revocations: Revocations,
     held_requests: Option<Vec<stonework_wire::Request>>,
     durable_at: Option<Instant>,
@@ -276,6 +278,7 @@ impl World {
             lie: |_, _| {},
             is_faulty: false,
             disk_delay: Duration::ZERO,
+            hard_disk: Default::default(),
             revocations: Revocations::default(),
             held_requests: None,
             durable_at: None,
@@ -718,6 +721,12 @@ impl World {
 
     /// Starts a holder, and waits until it has the volume open.
     pub fn open(&mut self, index: usize, name: &str) {
+        self.start_holder(index, name);
+        let task = self.begin(index, name, Holder::ready);
+        self.wait_for(task).unwrap();
+    }
+
+    pub fn start_holder(&mut self, index: usize, name: &str) {
         let SignedAttachment {
             attachment,
             credentials,
@@ -730,11 +739,9 @@ impl World {
             key(HOST_NAMES[index]).public(),
             credentials,
         );
-        let task = host.driver.context().spawn(holder.ready());
         host.handles.remove(&attachment.volume);
         host.holders
             .insert(attachment.volume, (attachment.id, holder));
-        self.wait_for(task).unwrap();
     }
 
     /// Attaches the volume for one of several writers, and starts a handle.
@@ -1024,7 +1031,9 @@ impl World {
             .filter(|it| !it.is_cut_off)
             .filter_map(|it| it.watch_at);
         let arrivals = (self.hosts.iter()).filter_map(|it| Some(it.in_transit.front()?.0));
+        let reads = (self.servers.iter()).filter_map(|it| it.hard_disk.next_due());
         let due = drivers
+            .chain(reads)
             .chain(arrivals)
             .chain(reports)
             .chain(watches)
@@ -1105,6 +1114,7 @@ impl World {
                 run: Some((_, member)),
                 is_deaf: false,
                 held_requests,
+                hard_disk,
                 ..
             }) = self.servers.iter_mut().find(is_meant)
             {
@@ -1114,13 +1124,22 @@ impl World {
                 }
                 self.counter += 1;
                 self.callers.insert(self.counter, caller);
-                member.handle_request(self.counter, key, request);
+                if let Some((to, key, request)) =
+                    hard_disk.admit((self.counter, key, request), self.now)
+                {
+                    member.handle_request(to, key, request);
+                }
             }
         }
 
         let mut is_busy = false;
         for index in 0..self.servers.len() {
             let server = &mut self.servers[index];
+            while let Some((to, key, request)) = server.hard_disk.release(self.now) {
+                if let Some((_, member)) = &server.run {
+                    member.handle_request(to, key, request);
+                }
+            }
             let is_due = server.disk_delay.is_zero()
                 || server.durable_at.take_if(|at| *at <= self.now).is_some();
             let Server {

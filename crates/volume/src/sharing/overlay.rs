@@ -122,7 +122,9 @@ pub async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Vec<(Rang
     }
 
     let merges = stream::iter(partial).map(|block| merge(committer, &overlay, block..block + 1));
-    let merged: Vec<_> = merges.buffered(READS_IN_FLIGHT).collect().await;
+    let merges =
+        (merges.buffered(READS_IN_FLIGHT)).inspect(|_| committer.session().note_progress());
+    let merged: Vec<_> = merges.collect().await;
     for (blocks, place) in merged.into_iter().flatten() {
         change(blocks, place);
     }
@@ -178,6 +180,7 @@ async fn complete_units(committer: &Committer, volume: &Volume, changes: &mut Ex
                 blocks: extent.blocks,
             });
         }
+        committer.session().note_progress();
         added
     };
     let lookups = stream::iter(starts).map(complete);
