@@ -104,6 +104,15 @@ pub enum Refusal {
 }
 
 impl Response {
+    /// Answers no request, since no caller uses its id. It shows that a link still works while the server is slow.
+    pub fn sign_of_life() -> Self {
+        Self {
+            id: 0,
+            result: Err(Refusal::Busy),
+            payload: Bytes::new(),
+        }
+    }
+
     /// Appends the start of the frame to `head`, and returns the rest.
     pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
         frame::encode(self, head);

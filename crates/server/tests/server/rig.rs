@@ -294,12 +294,20 @@ impl Reports {
     }
 }
 
+/// A server drops the copy of a request that is in progress.
+static NEXT_ID: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(1);
+
 pub struct Caller(pub Connection);
 
 impl Caller {
     pub fn tell(&mut self, request: &Request) -> Result<(), Error> {
         let mut frame = Vec::new();
-        let payload = request.encode(&mut frame);
+        let id = NEXT_ID.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let payload = Request {
+            id,
+            ..request.clone()
+        }
+        .encode(&mut frame);
         frame.extend(payload);
         self.0.send(&frame)
     }
@@ -310,7 +318,13 @@ impl Caller {
     }
 
     pub fn receive(&mut self) -> Result<Response, Error> {
-        Ok(Response::decode(self.0.receive(wire::MAX_MESSAGE_BYTES)?.into()).unwrap())
+        loop {
+            let response =
+                Response::decode(self.0.receive(wire::MAX_MESSAGE_BYTES)?.into()).unwrap();
+            if response != Response::sign_of_life() {
+                return Ok(response);
+            }
+        }
     }
 
     #[track_caller]

@@ -71,7 +71,7 @@ impl Network {
             let polled = steps.as_mut().poll(&mut task);
             while let Some((server, request)) = self.driver.poll_request() {
                 let link = (self.driver.endpoint(server)).and_then(|to| self.links.reach(&to));
-                link.inspect(|&link| _ = self.send(link, &request));
+                link.inspect(|&link| _ = self.send_as_it_is(link, &request));
             }
             if let task::Poll::Ready(output) = polled {
                 self.links.flush(Instant::now());
@@ -89,8 +89,20 @@ impl Network {
         }
     }
 
-    /// False if it was dropped, because the server is away or is not reading.
+    /// Sends the request under a new id, since a server drops the copies of one that is in progress.
     pub fn send(&mut self, link: LinkId, request: &Request) -> bool {
+        let id = self.report.borrow().requests + 1;
+        self.send_as_it_is(
+            link,
+            &Request {
+                id,
+                ..request.clone()
+            },
+        )
+    }
+
+    /// False if it was dropped, because the server is away or is not reading.
+    fn send_as_it_is(&mut self, link: LinkId, request: &Request) -> bool {
         self.report.borrow_mut().requests += 1;
         let mut head = Vec::new();
         let tail = request.encode(&mut head);
