@@ -343,3 +343,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2700](2700-a-repeated-request-confirmed-a-later-snapshot.md) | A repeated request confirmed a later snapshot |
 | [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |
 | [2702](2702-two-reads-disagree-on-the-order-of-two-sectors.md) | Two reads disagree on the order of two sectors |
+| [2703](2703-a-repeated-clone-described-another-volume.md) | A repeated clone described another volume |

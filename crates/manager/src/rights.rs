@@ -23,8 +23,8 @@ use stonework_mutant::mutant;
 
 use crate::long_polls::Link;
 use crate::names;
-use crate::registry::{Registry, VolumeEntry};
-use crate::requests::{attachments, tenancy};
+use crate::registry::{Registry, Target, VolumeEntry};
+use crate::requests::{attachments, idempotency, tenancy};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -73,7 +73,7 @@ impl Rights {
         assert!(registry.is_current(), "a recovery voids every token");
 
         let mut request = bearer.request.clone();
-        check_not_refused(registry, key)?;
+        check_not_refused(registry, key, &request)?;
         let is_repeated = request.is_change() && registry.has_applied(key);
         let is_new_change = request.is_change() && !is_repeated;
         if is_new_change && registry.has_applied_like(key) {
@@ -101,7 +101,7 @@ impl Rights {
             }
             (Err(refusal), scope) if is_new_change && mark_of(refusal).is_some() => {
                 self.charge_change(registry, scope, now)?;
-                note_refusal(registry, key, refusal);
+                note_refusal(registry, key, &bearer.request, refusal);
             }
             _ => {}
         }
@@ -166,9 +166,19 @@ fn idempotency_key(bearer: &BearerRequest) -> u128 {
 /// A caller takes a final refusal, or "done already", for the end of its request, and may go on to use the
 /// name for another volume. A late copy of the request must not act on that one, so such an answer spends
 /// the idempotency key too. The key is stored with a *mark* in its low bits, which says what the answer was.
-pub(crate) fn note_refusal(registry: &mut Registry, key: u128, refusal: &Refusal) {
+pub(crate) fn note_refusal(
+    registry: &mut Registry,
+    key: u128,
+    request: &AdminRequest,
+    refusal: &Refusal,
+) {
     if let Some(mark) = mark_of(refusal).filter(|_| !registry.has_applied(key)) {
-        registry.note_applied(registry.count_applied(), key ^ mark, Vec::new());
+        let ids = idempotency::ids(registry, request).into_iter();
+        registry.note_applied(
+            registry.count_applied(),
+            key ^ mark,
+            ids.map(Target::Id).collect(),
+        );
     }
 }
 
@@ -180,8 +190,14 @@ fn mark_of(refusal: &Refusal) -> Option<u128> {
     (FINAL_REFUSAL_MARKS.iter()).find_map(|&(kind, mark)| (kind == refusal.kind).then_some(mark))
 }
 
-fn check_not_refused(registry: &Registry, key: u128) -> Result<(), Refusal> {
+fn check_not_refused(
+    registry: &Registry,
+    key: u128,
+    request: &AdminRequest,
+) -> Result<(), Refusal> {
     if registry.has_applied(key ^ DONE_ALREADY_MARK) {
+        let found = registry.applied_to(key ^ DONE_ALREADY_MARK);
+        idempotency::check_same_ids(registry, &found, request)?;
         let message = "an earlier copy of this request has found its work done";
         return Err(Refusal::new(RefusalKind::Exists, message).done_already());
     }

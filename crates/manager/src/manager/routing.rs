@@ -118,7 +118,7 @@ impl Manager {
                 if borne.is_some()
                     && let Err(refusal) = &response
                 {
-                    rights::note_refusal(&mut self.registry, stamp.key, refusal);
+                    rights::note_refusal(&mut self.registry, stamp.key, &request, refusal);
                 }
                 match response? {
                     // The admin's next step may count on the record, such as an opening at the new size.
