@@ -10,6 +10,7 @@ A first attempt counted such a client as present for all purposes. Its write cou
 If `NBD_CMD_DISC` lay beyond what the session had room to read, the client still looked like one that has given up. So a session that is held up when the sending side closes now walks the headers of its unread input, without taking it.
 To compare only the last 28 bytes would have let a guest's data pose as the command.
 
-**Still open** with TLS, where only what has been decrypted can be searched. That is known by reading.
+Under TLS that input must be decrypted, so it is kept until the session reads it. The gateway's budget is charged, and a volume may borrow 16 MiB in this way.
+To charge the volume's own share could have left it no room to serve that input. Without room for the loan, the client is hung up on, with none of those requests answered.
 
-**Tests:** `session_tests/endings.rs`, and `half_closed.py beside`, also with `many`.
+**Tests:** `session_tests/endings.rs`, and `half_closed.py beside`, also with `many` and `tls`.

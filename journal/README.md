@@ -344,3 +344,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |
 | [2702](2702-two-reads-disagree-on-the-order-of-two-sectors.md) | Two reads disagree on the order of two sectors |
 | [2703](2703-a-repeated-clone-described-another-volume.md) | A repeated clone described another volume |
+| [2640](2640-a-copy-that-qemu-cuts-anew-undid-a-sharers-write.md) | A copy that QEMU cuts anew undid a sharer's write |
+| [2641](2641-a-killed-sharers-write-outlived-its-wait.md) | A killed sharer's write outlived its wait |
+| [2642](2642-a-write-that-was-not-yet-overdue-paused-the-other-sharers.md) | A write that was not yet overdue paused the other sharers |
+| [2643](2643-a-clean-restart-gives-eio-to-a-write-that-waits-for-the-manager.md) | A clean restart gives EIO to a write that waits for the manager |

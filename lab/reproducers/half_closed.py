@@ -5,26 +5,31 @@ NBD allows that. No connection has come since its own, so it has no successor, a
 paused meanwhile, so that it finds the hang-up together with the write.
 
 With `beside`, another connection has come and read meanwhile. With `many`, there are more writes than the gateway reads at once.
+With `tls`, the client uses TLS, and the writes fill several of its records.
 """
 
+import ssl
+
 from rig import *
+from tls import TlsNbd, optional_tls
 
 DISCONNECT = 2
-WRITES, DATA = (1100, b"B" * 4) if "many" in sys.argv else (1, b"B" * 4096)
+IS_TLS = "tls" in sys.argv
+WRITES, DATA = (1800 if IS_TLS else 1100, b"B" * 4) if "many" in sys.argv else (1, b"B" * 4096)
 
-with Cluster(tcp=True, direct=True) as c:
-    uri = c.volume("guest", "16M")
+with tempfile.TemporaryDirectory() as keys, Cluster(tcp=True, direct=True, gateway_toml=optional_tls(keys) if IS_TLS else "") as c:
+    uri = c.volume("guest", "16M").replace("nbds:", "nbd:")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
 
-    guest = Nbd(uri)
+    guest = TlsNbd(uri) if IS_TLS else Nbd(uri)
     if "beside" in sys.argv:
         Nbd(uri).read(0, 4)
     c.pause("g0")
     guest.s.sendall(b"".join(Nbd.head(WRITE, 0, len(DATA), it) + DATA for it in range(WRITES)) + Nbd.head(DISCONNECT, 0, 0))
-    guest.s.shutdown(socket.SHUT_WR)
+    socket.socket.shutdown(guest.s, socket.SHUT_WR)
     c.resume("g0")
     try:
         is_made = all(guest.reply()[0] == 0 for _ in range(WRITES)) and Nbd(uri).read(0, 4) == b"BBBB"
-    except (EOFError, ConnectionError):
+    except (EOFError, ConnectionError, ssl.SSLError):
         is_made = False
     verdict(not is_made, "the write of a client that is still listening was dropped")

@@ -8,9 +8,13 @@ from rig import WRITE, Nbd
 
 
 class Proxy:
-    """Drops the replies on its first connection once that has carried a request other than a read, and passes no hang-up on."""
+    """Drops the replies on its first connection once that has carried a request other than a read, and passes no hang-up on.
 
-    def __init__(self, port: int) -> None:
+    The first `spared` such requests do not count.
+    """
+
+    def __init__(self, port: int, spared: int = 0) -> None:
+        self.spared = spared
         self.port, self.listener = port, socket.create_server(("127.0.0.1", 0))
         self.is_muted, self.may_reconnect = threading.Event(), threading.Event()
         self.clients: list[socket.socket] = []
@@ -30,7 +34,9 @@ class Proxy:
         with suppress(OSError):
             while data := client.recv(1 << 16):
                 if (at := data.find(Nbd.head(WRITE, 0, 0)[:4])) >= 0 and data[at + 6 : at + 8] != bytes(2):
-                    self.is_muted.set()
+                    self.spared -= 1
+                    if self.spared < 0:
+                        self.is_muted.set()
                 gateway.sendall(data)
 
     def replies(self, gateway: socket.socket, client: socket.socket, is_first: bool) -> None:
@@ -40,6 +46,7 @@ class Proxy:
                     client.sendall(data)
 
     def cut(self) -> None:
-        """Hangs up on the first client alone, and lets it connect again."""
+        """Hangs up on the latest client alone, and lets it connect again."""
+        client = self.clients[-2]
         self.may_reconnect.set()
-        self.clients[0].shutdown(socket.SHUT_RDWR)
+        client.shutdown(socket.SHUT_RDWR)

@@ -6,22 +6,12 @@ a read that is cut short must have had only its own data.
 """
 
 import random
-import ssl
 
 from rig import *
+from tls import TlsNbd, optional_tls
 
-BLOCK, OPT_STARTTLS, ENOSPC, is_tls = 64 << 10, 5, 28, "tls" in sys.argv
+BLOCK, ENOSPC, Guest = 64 << 10, 28, TlsNbd if "tls" in sys.argv else Nbd
 random.seed(1)
-
-
-class Guest(Nbd):
-    def _negotiate(self, option, data):
-        if is_tls and option == self.OPT_GO:
-            super()._negotiate(OPT_STARTTLS, b"")
-            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-            self.s = context.wrap_socket(self.s)
-        super()._negotiate(option, data)
 
 
 def blocks_of(data):
@@ -81,10 +71,7 @@ def fill_the_disks(uri):
 
 
 with tempfile.TemporaryDirectory() as keys:
-    certificate = ["-subj", "/CN=gateway", "-keyout", f"{keys}/key.pem", "-out", f"{keys}/certificate.pem"]
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *certificate], check=True, capture_output=True)
-    tls = f'tls = {{ certificate_file = "{keys}/certificate.pem", key_file = "{keys}/key.pem", require = false }}'
-    toml = f"memory_bytes = {512 * M}\nwait_for_room_seconds = 1\n{tls}"
+    toml = f"memory_bytes = {512 * M}\nwait_for_room_seconds = 1\n{optional_tls(keys)}"
 
     with Cluster(gateway_toml=toml, tcp=True, capacity=[64 * M] * 6, direct=True) as c:
         create = lambda name, size, *options: c.volume(name, size, *options).replace("nbds:", "nbd:")

@@ -28,6 +28,9 @@ const MAX_RESERVED_BYTES: u64 = 1 << 20;
 /// room for one that holds little, whose write would otherwise go in parts and hold up its reads.
 const MAX_HELD_PER_FREE: u64 = 2;
 
+/// What one volume's connections may [borrow](Account::lend). Linux lets a socket hold 6 MiB by default.
+const MAX_LENT_BYTES: u64 = 16 << 20;
+
 /// A share that holds the largest request, which may wait for room on full disks, and others beside it.
 const AMPLE_SHARE_BYTES: u64 = MAX_PAYLOAD_BYTES as u64 / 2 * 3;
 
@@ -116,10 +119,26 @@ impl Budget {
     }
 }
 
+/// Room that a volume has borrowed, until this is dropped.
+pub(crate) struct Loan {
+    budget: Arc<Budget>,
+    lent_bytes: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        for count in [&self.budget.held_bytes, &self.lent_bytes] {
+            count.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}
+
 /// One volume's account, over all its connections.
 pub(crate) struct Account {
     budget: Arc<Budget>,
     held_bytes: AtomicU64,
+    lent_bytes: Arc<AtomicU64>,
     /// How often a connection that holds nothing has had input, and no room for it.
     shortages: AtomicU64,
     /// The writes and trims that have been read, and have not ended.
@@ -131,6 +150,7 @@ impl Account {
         Self {
             budget,
             held_bytes: AtomicU64::new(0),
+            lent_bytes: Arc::default(),
             shortages: AtomicU64::new(0),
             writes: AtomicUsize::new(0),
         }
@@ -200,6 +220,26 @@ impl Account {
     /// half of the room, since its guest may stop amid it and the volume's next one must get in.
     pub fn take_up_to(&self, bytes: u64) -> u64 {
         self.take(|total| bytes.min(self.room_beside(total) / 2))
+    }
+
+    /// Room for input that has been taken out of a socket and has yet to be read. Only the gateway is charged,
+    /// since the volume needs its own room to serve that input.
+    pub fn lend(&self, bytes: u64) -> Option<Loan> {
+        let (budget, lent_bytes) = (self.budget.clone(), self.lent_bytes.clone());
+        let fits = [
+            (&*lent_bytes, MAX_LENT_BYTES),
+            (
+                &budget.held_bytes,
+                budget.shared_bytes + budget.reserve_bytes / 2,
+            ),
+        ]
+        .map(|(count, limit)| count.fetch_add(bytes, Ordering::Relaxed) + bytes <= limit);
+        let loan = Loan {
+            budget,
+            lent_bytes,
+            bytes,
+        };
+        (fits == [true; 2]).then_some(loan)
     }
 
     /// No two workers take the same room.
@@ -306,6 +346,15 @@ mod tests {
         };
         accounts.iter().for_each(stall);
         assert!(budget.held_bytes.load(Ordering::Relaxed) <= 48 << 20);
+    }
+
+    #[test]
+    fn a_volume_borrows_only_so_much_and_keeps_its_own_room() {
+        let account = Account::new(Budget::new(16 << 20, 32 << 20));
+        let loan = account.lend(MAX_LENT_BYTES);
+        assert!(loan.is_some() && account.lend(1).is_none() && account.room_bytes() > 0);
+        drop(loan);
+        assert_eq!(account.budget.held_bytes.load(Ordering::Relaxed), 0);
     }
 
     #[test]

@@ -38,6 +38,10 @@ const LEFTOVERS_OFFSET: usize = (1 + MAX_ENTRIES) * ROW_BYTES;
 /// Stands in the header in place of a boot, when the file is synced and nobody has it open.
 const CLOSED: u64 = 0;
 
+/// The states of an entry. Releases that know no origins take any other for 0.
+const SETTLED: u64 = 1;
+const FIRST_ORIGIN: u64 = 2;
+
 /// What a write or a trim is known by.
 #[derive(Clone, Copy)]
 pub(crate) struct Fingerprint {
@@ -80,6 +84,8 @@ pub(crate) struct Entry {
     row: usize,
     pub fingerprint: Fingerprint,
     pub receipt: Receipt,
+    /// Where the guest's write may have begun, if this one may be a later [piece](crate::pieces) of it.
+    pub origin: Option<u64>,
     /// The number of the write's connection, or 0 for one of an earlier process.
     connection: u64,
     /// The ledger's last number when the write's connection was lost, or else when the file was opened.
@@ -89,8 +95,11 @@ pub(crate) struct Entry {
 impl Entry {
     fn to_row(&self, number: u64) -> Row {
         let Fingerprint { place, contents } = self.fingerprint;
-        let is_settled = self.receipt == Receipt::Settled;
-        [number, place, contents, is_settled.into()]
+        let state = match self.receipt {
+            Receipt::Settled => SETTLED,
+            _ => self.origin.map_or(0, |offset| FIRST_ORIGIN + offset),
+        };
+        [number, place, contents, state]
     }
 }
 
@@ -188,7 +197,7 @@ impl Ledger {
 ///
 /// ```text
 ///   row 0                 the boot that has the file open, or CLOSED | 1 if entries have been lost | FORMAT | 0
-///   rows 1..=MAX_ENTRIES  an entry's number, or 0 if the row is free | place | contents | 1 if it is settled
+///   rows 1..=MAX_ENTRIES  an entry's number, or 0 if the row is free | place | contents | 0, SETTLED, or FIRST_ORIGIN + origin
 ///   MAX_LEFTOVERS more    the start of a leftover | its end, or 0 if the row is free | unused | 0 for a trim
 /// ```
 pub(crate) struct LedgerFile {
@@ -240,14 +249,15 @@ impl LedgerFile {
         let rows = bytes.chunks(ROW_BYTES).map(decode).enumerate().skip(1);
         let last_number = rows.clone().map(|(_, it)| it[0]).max().unwrap_or(0);
         let (mut entries, mut free_rows) = (BTreeMap::new(), Vec::new());
-        for (row, [number, place, contents, is_settled]) in rows {
+        for (row, [number, place, contents, state]) in rows {
             let entry = Entry {
                 row,
                 fingerprint: Fingerprint { place, contents },
-                receipt: match is_settled {
-                    1 => Receipt::Settled,
+                receipt: match state {
+                    SETTLED => Receipt::Settled,
                     _ => Receipt::Missing,
                 },
+                origin: state.checked_sub(FIRST_ORIGIN),
                 connection: 0,
                 lost_at: Some(last_number),
             };
@@ -305,6 +315,7 @@ impl LedgerFile {
         &mut self,
         fingerprint: Fingerprint,
         receipt: Receipt,
+        origin: Option<u64>,
         connection: u64,
         replaces: Option<u64>,
     ) -> io::Result<u64> {
@@ -318,6 +329,7 @@ impl LedgerFile {
             row,
             fingerprint,
             receipt,
+            origin,
             connection,
             lost_at: None,
         };
@@ -460,7 +472,7 @@ mod tests {
         let (offset, data) = (512, vec![7; 8192].into());
         let fingerprint = Fingerprint::of(&(512..8704), &Request::Write { offset, data });
         for receipt in [Receipt::Missing, Receipt::Settled] {
-            ledger.add(fingerprint, receipt, 1, None).unwrap();
+            ledger.add(fingerprint, receipt, None, 1, None).unwrap();
         }
         ledger.write_row(MAX_ENTRIES + 1, [1, 2, 3, 1]).unwrap();
         ledger.write_row(MAX_ENTRIES + 2, [4, 5, 0, 0]).unwrap();

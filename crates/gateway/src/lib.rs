@@ -29,6 +29,7 @@ mod loopback;
 mod metrics;
 mod metrics_report;
 mod parts;
+mod pieces;
 mod proof_file;
 mod readiness;
 mod resends;

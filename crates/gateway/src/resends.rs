@@ -20,9 +20,10 @@
 //!
 //! A client that repeats a refused write normally means a new one. But a QEMU with `werror=stop`
 //! hides the error from its guest: it stops, flushes, and sends a third copy when it is continued. So
-//! a refusal that a flush has followed *stands*, and the next write of those bytes is refused too, even
-//! if it has been merged with its neighbours. That ends when the client reads those bytes or writes a
-//! part of them, which no guest does while it awaits the write.
+//! a refusal that a flush has followed *stands*. QEMU may merge or cut the third copy anew, and begins it
+//! with the [pieces](crate::pieces) that had succeeded. So any write that overlaps those bytes or those
+//! pieces is refused too. That ends when the client reads the refused bytes, which no guest does while it
+//! awaits the write.
 //!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
@@ -35,6 +36,7 @@ use std::time::{Duration, Instant};
 use stonework_client::Request;
 
 use crate::ledger::{Fingerprint, Ledger, Receipt, overlap};
+use crate::pieces::Pieces;
 use crate::socket::{Delivery, Socket};
 
 /// Some clients never use a cookie again. Such a client is taken to have a reply once this many later
@@ -85,13 +87,15 @@ struct Refusal {
     /// The number of its entry.
     number: u64,
     bytes: Range<u64>,
+    /// Where the guest's write may have begun.
+    origin: u64,
     stands: bool,
 }
 
 impl Refusal {
-    /// Whether this stands, and may be all or a part of the write of these bytes.
+    /// Whether this stands, and a write of these bytes may repeat some of the guest's.
     fn forbids(&self, bytes: &Range<u64>) -> bool {
-        self.stands && bytes.start <= self.bytes.start && self.bytes.end <= bytes.end
+        self.stands && overlap(&(self.origin..self.bytes.end), bytes)
     }
 }
 
@@ -105,6 +109,7 @@ pub(crate) struct ResendGuard {
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
     refusals: Vec<Refusal>,
+    pieces: Pieces,
     /// How many writes have been answered, and up to which of those the replies have been taken.
     answers: u64,
     taken_answers: u64,
@@ -124,6 +129,7 @@ impl ResendGuard {
             unanswered: VecDeque::new(),
             answered: VecDeque::new(),
             refusals: Vec::new(),
+            pieces: Pieces::default(),
             answers: 0,
             taken_answers: 0,
             delay: None,
@@ -149,7 +155,7 @@ impl ResendGuard {
         }
 
         let last_awaited = *last_awaited.get_or_insert(ledger.last_number());
-        let (mut missing, mut equal) = (Vec::new(), None);
+        let (mut missing, mut equal, mut origins) = (Vec::new(), None, Vec::new());
         for (number, entry) in ledger.others_at(fingerprint.place, self.connection) {
             match entry.receipt {
                 Receipt::Awaited if number <= last_awaited => return Poll::Pending,
@@ -159,13 +165,18 @@ impl ResendGuard {
             if entry.fingerprint.contents == fingerprint.contents {
                 equal.get_or_insert(number);
             }
+            origins.extend(entry.origin);
         }
+        let renewed = self.refusals.iter().filter(|it| it.bytes == *bytes);
+        origins.extend(renewed.map(|it| it.origin));
+        origins.extend(self.pieces.handle_write(bytes));
+        let origin = origins.into_iter().min();
 
         let receipt = match self.has_receipts {
             true => Receipt::Awaited,
             false => Receipt::Missing,
         };
-        let number = ledger.add(fingerprint, receipt, self.connection, equal)?;
+        let number = ledger.add(fingerprint, receipt, origin, self.connection, equal)?;
         for &earlier in &missing {
             ledger.note_receipt(earlier, Receipt::Settled);
         }
@@ -192,6 +203,7 @@ impl ResendGuard {
         self.refusals.push(Refusal {
             number,
             bytes: bytes.clone(),
+            origin: origin.unwrap_or(bytes.start),
             stands: false,
         });
         Poll::Ready(Err(Doubt::MayBeResent))
@@ -500,6 +512,33 @@ mod tests {
                 "a promise is broken: a write took effect twice"
             );
         }
+    }
+
+    #[test]
+    fn a_third_copy_is_refused_however_it_is_cut() {
+        const MIB: u64 = 1 << 20;
+        let host = Host::new();
+        let mut old = connect(&host.start_gateway(BOOT));
+        for bytes in [
+            0..MIB,
+            2 * MIB..3 * MIB,
+            3 * MIB..4 * MIB,
+            4 * MIB..4 * MIB + 9,
+        ] {
+            old.handle_request(1);
+            assert!(admit(&mut old, 1, bytes, "x"));
+            old.handle_reply(1);
+        }
+        drop(old);
+
+        let mut qemu = connect(&host.start_gateway(BOOT));
+        assert!(!admit(&mut qemu, 1, 4 * MIB..4 * MIB + 9, "x"));
+        qemu.handle_flush();
+        assert!(
+            !write(&mut qemu, 2, 4 * MIB + 8) && !write(&mut qemu, 2, 2 * MIB),
+            "a promise is broken: a write took effect twice"
+        );
+        assert!(write(&mut qemu, 2, 0) && write(&mut qemu, 2, 4 * MIB + 9));
     }
 
     #[test]

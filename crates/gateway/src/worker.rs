@@ -58,8 +58,10 @@ struct InFlightRequest {
     session: Token,
     ticket: RequestTicket,
     start: RequestStart,
-    /// When its attempt began, if it is overdue and may force a close.
+    /// When its attempt began, if that is a sharer's retry and may force a close.
     forced_at: Option<Instant>,
+    /// How many of its bytes had taken effect at the last review, and since when.
+    done: (u64, Instant),
 }
 
 struct SessionEntry {
@@ -70,6 +72,8 @@ struct SessionEntry {
     is_active: bool,
     /// Whether the session is in the count of connections in the worker's handle.
     is_counted: bool,
+    /// Whether its writes have been abandoned, since its client is lost.
+    is_abandoned: bool,
 }
 
 pub(crate) struct Worker {
@@ -212,6 +216,7 @@ impl Worker {
         }
         if self.review_at <= now {
             self.review_at = now + ROOM_RETRY_INTERVAL;
+            self.abandon_stalled_writes(now);
             self.withdraw_unwanted_writes(now);
             self.retry_writes(now);
         }
@@ -220,14 +225,13 @@ impl Worker {
     fn retry_writes(&mut self, now: Instant) {
         let mut overdue = BTreeSet::new();
         for mut write in std::mem::take(&mut self.waiting_for_room) {
+            let is_overdue = self.is_overdue(&write, now);
             if self.is_unwanted(&write, now) {
                 self.finish(write, Err(Error::Full), now);
-            } else if !self.is_overdue(&write, now)
-                || !self.sessions[&write.session].session.is_sharer()
-            {
+            } else if !self.sessions[&write.session].session.is_sharer() {
                 self.start([write]);
-            } else if self.retry_overdue_at <= now {
-                overdue.insert(write.session);
+            } else if !is_overdue || self.retry_overdue_at <= now {
+                overdue.extend(is_overdue.then_some(write.session));
                 write.forced_at = (self.rest_until <= now).then_some(now);
                 write.ticket.progress.set_patient(write.forced_at.is_none());
                 self.start([write]);
@@ -257,11 +261,31 @@ impl Worker {
     fn is_unwanted(&self, write: &InFlightRequest, now: Instant) -> bool {
         let waited =
             (write.start.refused_at).map_or(Duration::ZERO, |_| now - write.start.started_at);
-        (self.sessions[&write.session].session).gives_up(&write.ticket, waited)
+        write.ticket.progress.is_abandoned()
+            || (self.sessions[&write.session].session).gives_up(&write.ticket, waited)
     }
 
     fn is_overdue(&self, write: &InFlightRequest, now: Instant) -> bool {
         (write.start.refused_at).is_some_and(|it| now - it >= self.context.wait_for_room)
+    }
+
+    /// Whatever a dead sharer's write waits for, it must not land on a survivor's when that wait ends.
+    fn abandon_stalled_writes(&mut self, now: Instant) {
+        for write in self.in_flight_requests.values_mut() {
+            let (ticket, session) = (&write.ticket, &self.sessions[&write.session].session);
+            if !session.is_sharer() || !ticket.request.is_change() {
+                continue;
+            }
+            if write.done.0 != ticket.progress.done_bytes() {
+                write.done = (ticket.progress.done_bytes(), now);
+            }
+            let stalled = now - write.done.1.max(write.start.admitted_at);
+            if write.start.started_at + MIN_ROOM_PATIENCE <= now
+                && session.abandons(ticket, stalled)
+            {
+                ticket.progress.abandon();
+            }
+        }
     }
 
     /// A write is not refused while the manager wins space back for it, which can take minutes. The next
@@ -327,6 +351,7 @@ impl Worker {
             timer: None,
             is_active: false,
             is_counted: true,
+            is_abandoned: false,
         };
         self.sessions.insert(token, entry);
         self.activate(token);
@@ -363,6 +388,7 @@ impl Worker {
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
                     forced_at: None,
+                    done: (0, now),
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -390,6 +416,9 @@ impl Worker {
             let session = &self.sessions[&in_flight.session].session;
             let attachment = session.attachment();
             let attachment = attachment.expect("a session with requests has a volume");
+            if session.has_lost_sharer() {
+                in_flight.ticket.progress.abandon();
+            }
             let request = in_flight.ticket.request.clone();
             let id = (self.network).attempt(attachment, request, in_flight.ticket.progress.clone());
             self.in_flight_requests.insert(id, in_flight);
@@ -458,6 +487,12 @@ impl Worker {
             };
             entry.is_active = false;
             entry.session.send(&self.context, now);
+            if entry.session.has_lost_sharer() && !std::mem::replace(&mut entry.is_abandoned, true)
+            {
+                let requests = self.in_flight_requests.values();
+                (requests.filter(|it| it.session == token))
+                    .for_each(|it| it.ticket.progress.abandon());
+            }
 
             let destination = entry.session.destination();
             let due = entry

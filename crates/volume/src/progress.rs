@@ -1,4 +1,4 @@
-//! How far a write or a trim has come that finds the disks full.
+//! How far a write or a trim has come, and whether it is still wanted.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use stonework_log::Tops;
-use stonework_task::first;
+use stonework_task::{Signal, first};
 
 use crate::{Error, Request};
 
@@ -25,6 +25,8 @@ struct State {
     is_patient: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
+    is_abandoned: bool,
+    abandoned: Signal,
 }
 
 impl Progress {
@@ -34,7 +36,8 @@ impl Progress {
         !self.was_refused()
     }
 
-    fn was_refused(&self) -> bool {
+    /// Whether an earlier attempt has found the disks full.
+    pub fn was_refused(&self) -> bool {
         self.0.borrow().attempts > 1
     }
 
@@ -54,7 +57,13 @@ impl Progress {
 
     /// Whether a request that has been refused has certainly changed nothing.
     pub fn has_had_no_effect(&self) -> bool {
-        !self.is_in_doubt() && self.0.borrow().done.runs(0..u64::MAX).next().is_none()
+        !self.is_in_doubt() && self.done_bytes() == 0
+    }
+
+    /// How many bytes have taken effect.
+    pub fn done_bytes(&self) -> u64 {
+        let done = &self.0.borrow().done;
+        (done.runs(0..u64::MAX).map(|(run, ())| run.end - run.start)).sum()
     }
 
     /// The requests that would finish this one, if a part of it has taken effect.
@@ -72,19 +81,49 @@ impl Progress {
     /// Refuses the request as full, if it waits for the manager to find room. Only then is `is_unwanted`
     /// asked, which must agree.
     pub fn withdraw(&self, is_unwanted: impl FnOnce() -> bool) {
-        let waiting = &mut self.0.borrow_mut().waiting;
-        waiting.take_if(|it| !it.is_canceled() && is_unwanted());
+        let is_waiting = (self.0.borrow().waiting.as_ref()).is_some_and(|it| !it.is_canceled());
+        if is_waiting && is_unwanted() {
+            self.0.borrow_mut().waiting = None;
+        }
     }
 
-    /// Waits for something that changes no byte. Only a request that has been refused before is withdrawn here.
+    /// Says for good that the request's client may be dead, and that other sharers may therefore have gone on
+    /// without it. It takes no further timestamp in a shared log, and is refused as full if it needs one.
+    pub fn abandon(&self) {
+        let mut state = self.0.borrow_mut();
+        state.is_abandoned = true;
+        state.abandoned.notify();
+    }
+
+    /// See [`Self::abandon`].
+    pub fn is_abandoned(&self) -> bool {
+        self.0.borrow().is_abandoned
+    }
+
+    pub(crate) async fn abandoned(&self) {
+        if !self.is_abandoned() {
+            let next = self.0.borrow().abandoned.next();
+            next.await;
+        }
+    }
+
+    /// Waits for something that changes no byte. A request that has yet to be refused ends here only if it
+    /// is abandoned.
     pub(crate) async fn between_effects<T>(
         &self,
         wait: impl Future<Output = T>,
     ) -> Result<T, Error> {
         match self.was_refused() {
             true => self.unless_withdrawn(wait).await,
-            false => Ok(wait.await),
+            false => self.unless_abandoned(wait.map(Ok)).await,
         }
+    }
+
+    fn unless_abandoned<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> impl Future<Output = Result<T, Error>> {
+        first(self.abandoned().map(|()| Err(Error::Full)), wait)
     }
 
     /// Waits for news about room.
@@ -94,7 +133,8 @@ impl Progress {
     ) -> Result<T, Error> {
         let (waiting, withdrawn) = oneshot::channel();
         self.0.borrow_mut().waiting = Some(waiting);
-        first(news.map(Ok), withdrawn.map(|_| Err(Error::Full))).await
+        let wait = first(news.map(Ok), withdrawn.map(|_| Err(Error::Full)));
+        self.unless_abandoned(wait).await
     }
 
     /// These bytes have taken effect, but for those that are `left`.

@@ -136,6 +136,25 @@ fn a_sharer_whose_death_would_not_show_must_send_its_waiting_write_again() {
 }
 
 #[test]
+fn a_sharer_is_lost_at_its_hang_up_unless_it_has_said_that_it_is_leaving() {
+    for is_leaving in [false, true] {
+        let mut guest = gateway(Path::Direct).connect();
+        let write = guest.write(0);
+        if is_leaving {
+            guest.request(CMD_DISC, 0, 0, &[]);
+        }
+        assert!(!guest.session.has_lost_sharer());
+        guest.client.shutdown(Shutdown::Write).unwrap();
+        guest.turn();
+        assert_eq!(guest.session.has_lost_sharer(), !is_leaving);
+
+        let abandons =
+            |seconds| (guest.session).abandons(&write[0].ticket, Duration::from_secs(seconds));
+        assert_eq!([abandons(10), abandons(20)], [!is_leaving, true]);
+    }
+}
+
+#[test]
 fn a_sharer_whose_write_cannot_wait_is_hung_up_on_and_its_copy_is_refused_if_it_had_begun() {
     for done_bytes in [0, 512] {
         let gateway = gateway(Path::Direct);

@@ -164,3 +164,30 @@ fn sharers_writes_wait_for_a_paused_holders_spare_space_unless_they_are_withdraw
     assert!(!wanted.is_finished());
     assert_eq!(world.wait_for(wanted), Ok(Reply::Done));
 }
+
+/// The write waits in its first round, or for a close once its host has used up its share of the log.
+#[test]
+fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
+    for (byte, is_cut_off) in (2..6).flat_map(|byte| [(byte, true), (byte, false)]) {
+        let mut world = with_shared_volume(64 * MIB);
+        change(&mut world, 0..1, 1).unwrap();
+        world.hosts[A].is_cut_off = is_cut_off;
+        world.hosts[A].latency = 10 * SECOND;
+        let (dead, progress) = loop {
+            let progress = Progress::default();
+            let write = world.attempt(A, "v", request(0..1, byte), progress.clone());
+            world.run(SECOND / 1000);
+            if !write.is_finished() {
+                break (write, progress);
+            }
+        };
+        progress.abandon();
+        world.run(5 * SECOND);
+
+        let survivors = world.request(B, "v", request(0..1, 9));
+        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
+        world.hosts[A].is_cut_off = false;
+        world.wait_for(dead).ok();
+        check(&mut world, B, "v", &[9]);
+    }
+}

@@ -5,6 +5,7 @@ use std::future::pending;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -37,6 +38,9 @@ const STATUS_BLOCKS: u64 = 1 << 20;
 
 /// The most entries that one write has in flight.
 const MAX_ENTRIES: u64 = 64;
+
+/// How long an abandoned write's entry is still sent. Most are stored by then, which spares a close.
+const ABANDONED_ENTRY_TIME: Duration = Duration::from_secs(2);
 
 /// A write or a trim, or what is left of one.
 #[derive(Clone)]
@@ -302,7 +306,14 @@ impl Sharer {
             };
             let data = piece.data.clone().unwrap_or_default();
             let append = log.append((&self.key, grant.signed()), time, sectors, &data);
-            match first(append.map(|()| true), self.closed(log).map(|()| false)).await {
+            // A survivor that has seen nothing of the entry may take the same timestamp, and lose the tie.
+            let abandoned = async {
+                progress.abandoned().await;
+                self.session().context().sleep(ABANDONED_ENTRY_TIME).await;
+                log.ask_for_close();
+            };
+            let given_up = first(self.closed(log), abandoned);
+            match first(append.map(|()| true), given_up.map(|()| false)).await {
                 true => Ok(None),
                 false => self.left_by_close(piece, stamp).await,
             }
@@ -318,7 +329,7 @@ impl Sharer {
         Ok(left.into_iter().flatten().chain(rest).collect())
     }
 
-    /// The change of an entry whose log has been closed, if it must be written again.
+    /// The change of an entry that was given up, if the close of its log has dropped it.
     ///
     /// An entry that anybody has read leaves no lower stamp on any of its sectors. So one lower stamp shows
     /// that the entry has had no effect at all, and it is repeated whole, which keeps its blocks atomic.

@@ -9,12 +9,14 @@ import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from urllib.parse import urlparse
 
 from outcome import playing
 from rig import FLUSH, Cluster, M, Nbd
 
 IS_CONTROL = "control" in sys.argv
 NO_HOLE = DISCONNECT = 2
+SECRET, LUKS = ["--object", "secret,id=key,data=secret"], "luks,key-secret=key"
 
 
 def main(case: Callable[[], str | None]) -> None:
@@ -68,19 +70,36 @@ def leave_for_lack_of_room(c: Cluster, uri: str, request: bytes) -> None:
     assert sorted([disk.reply(), disk.reply()]) == [(0, 1), (errno.ENOSPC, 0)]
 
 
+def encrypt(c: Cluster, uri: str) -> None:
+    header, cheap_key = f"{c.d}/header", "key-secret=key,iter-time=10,hash-alg=ripemd160"
+    subprocess.run(["qemu-img", "create", "-q", *SECRET, "-f", "luks", "-o", cheap_key, header, "4k"], check=True)
+    copy = ["qemu-img", "convert", "-n", "--target-is-zero", "-f", "raw", "-O", "raw", header, uri]
+    c.wait(lambda: subprocess.run(copy, check=False).returncode == 0)
+
+
+def succeeds(uri: str, driver: str, command: str) -> bool:
+    """Runs one command of qemu-io."""
+    parts = urlparse(uri)
+    server = f"inet,file.server.host={parts.hostname},file.server.port={parts.port}" if parts.port else f"unix,file.server.path={parts.query.removeprefix('socket=')}"
+    options = f"driver={driver},file.driver=nbd,file.export={parts.path[1:]},file.server.type={server}"
+    words = ["qemu-io", *SECRET, "--image-opts", options, "-c", command]
+    return subprocess.run(words, check=False, timeout=200).returncode == 0
+
+
 class Guest:
-    """A real QEMU with its default `werror`. Its test protocol drives a legacy virtio-blk disk, so no kernel is needed."""
+    """A real QEMU, by default with its default `werror`. Its test protocol drives a legacy virtio-blk disk, so no kernel is needed."""
 
     PORTS, RING, HEADERS, STATUSES, DATA = 0xC000, 0x100000, 0x200000, 0x210000, 0x300000
     PENDING = 0xFF
 
-    def __init__(self, c: Cluster, uri: str) -> None:
+    def __init__(self, c: Cluster, uri: str, options: str = "format=raw") -> None:
         Path(c.d, "halt.rom").write_bytes(b"\xf4" * 65536)
         (qtest, qtest_end), (monitor, monitor_end) = socket.socketpair(), socket.socketpair()
         words = f"""qemu-system-x86_64 -accel tcg -m 64 -nodefaults -display none -bios {c.d}/halt.rom -qtest-log /dev/null
             -chardev socket,id=qtest,fd={qtest_end.fileno()} -qtest chardev:qtest
             -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
-            -drive file={uri},file.reconnect-delay=86400,format=raw,if=none,id=disk -device virtio-blk-pci,drive=disk,addr=4"""
+            -object secret,id=key,data=secret
+            -drive file={uri},file.reconnect-delay=86400,{options},if=none,id=disk -device virtio-blk-pci,drive=disk,addr=4"""
         c.p["qemu"] = subprocess.Popen(words.split(), pass_fds=[qtest_end.fileno(), monitor_end.fileno()])
         qtest.settimeout(120)
         monitor.settimeout(120)
