@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use stonework_control::{Error, Waiting};
+use stonework_control::{Error, RefusalKind, Waiting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -49,8 +49,10 @@ pub fn follow<T>(mut poll: impl FnMut(&mut Progress) -> Result<Option<T>>) -> Re
             Ok(Some(outcome)) => return Ok(outcome),
             Ok(None) => (answered_at, waiting) = (Instant::now(), None),
             Err(error) => {
-                let is_unreachable =
-                    matches!(error.downcast_ref(), Some(Error::Unreachable { .. }));
+                let is_unreachable = error.downcast_ref().is_some_and(|it: &Error| {
+                    matches!(it, Error::Unreachable { .. })
+                        || it.refusal() == Some(RefusalKind::NotLeader)
+                });
                 if !is_unreachable || answered_at.elapsed() >= MANAGER_TIMEOUT {
                     return Err(error);
                 }

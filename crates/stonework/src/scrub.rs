@@ -1,5 +1,7 @@
 //! `stonework scrub`: has every server read and check all its data, and reports the damage found.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
@@ -7,6 +9,10 @@ use serde_json::json;
 use crate::admin::Admin;
 use crate::output::say;
 use crate::progress::follow;
+use crate::status::abbreviate;
+
+/// How long a server that is down is waited for, once the others are done. It may be restarting.
+const DOWN_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -25,7 +31,8 @@ pub fn run(Arguments { no_wait, admin }: Arguments) -> Result<()> {
             say!("every server has been told to scrub")
         });
     }
-    let scrub = follow(|progress| {
+    let mut busy_at = Instant::now();
+    let (scrub, unread) = follow(|progress| {
         let scrub = manager
             .status()?
             .scrub
@@ -36,7 +43,15 @@ pub fn run(Arguments { no_wait, admin }: Arguments) -> Result<()> {
             scrub.finished, scrub.servers, scrub.damaged
         );
         progress.show(scrub.progress_permille, &message);
-        Ok((scrub.finished as usize + scrub.down.len() >= scrub.servers as usize).then_some(scrub))
+        if scrub.finished as usize + scrub.down.len() < scrub.servers as usize {
+            busy_at = Instant::now();
+            return Ok(None);
+        }
+
+        let mut unread = manager.list_servers()?;
+        unread.retain(|it| it.groups > 0 && scrub.down.contains(&it.name));
+        let unread = Vec::from_iter(unread.into_iter().map(|it| it.name));
+        Ok((unread.is_empty() || busy_at.elapsed() >= DOWN_PATIENCE).then_some((scrub, unread)))
     })?;
     admin.print(&scrub, |scrub| {
         match scrub.damaged {
@@ -54,6 +69,11 @@ pub fn run(Arguments { no_wait, admin }: Arguments) -> Result<()> {
             );
         }
     })?;
+    ensure!(
+        unread.is_empty(),
+        "the data of {} has not been checked\nhint: `stonework status` says what is wrong; then scrub again",
+        abbreviate(&unread, unread.len() as u64)
+    );
     ensure!(
         scrub.finished > 0,
         "no server is up to scrub\nhint: `stonework server list` shows them"

@@ -206,3 +206,15 @@ fn a_server_with_an_old_file_of_slots_catches_up_before_it_is_in_sync() {
     }
     region.check(&mut disk);
 }
+
+#[test]
+fn a_scrub_succeeds_only_if_every_member_has_read_its_data() {
+    let cluster = TestCluster::up("--servers 6 --size 8M");
+    Region::filled(&mut cluster.disk(), 0..4 * MIB);
+    cluster.kill("server-0").unwrap();
+    (cluster.command("scrub")).fails_with("the data of server-0 has not been checked");
+
+    cluster.start(&["server-0"]).unwrap();
+    let said = cluster.command("scrub").succeeds();
+    assert!(said.contains("scrubbed 6 servers"), "{said}");
+}

@@ -37,7 +37,10 @@ def check(c):
 
     if not IS_CONTROL:
         open(f"{c.d}/bad", "w").close()
-    scrub = json.loads(c.sh("scrub", "--json"))
+    status, words = admin(c, "scrub", "--json")
+    scrub = json.JSONDecoder().raw_decode(words)[0]
+    if not IS_CONTROL and not status and not scrub["damaged"]:
+        return "s0 can read none of its parts, yet `scrub` succeeds and finds no damage"
     assert ("the disk failed a read" in c.log("s0")) != IS_CONTROL
     code, words = admin(c, "status", "--wait-ok", 10)
     say(scrub, words)
