@@ -349,3 +349,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2642](2642-a-write-that-was-not-yet-overdue-paused-the-other-sharers.md) | A write that was not yet overdue paused the other sharers |
 | [2643](2643-a-clean-restart-gives-eio-to-a-write-that-waits-for-the-manager.md) | A clean restart gives EIO to a write that waits for the manager |
 | [2684](2684-a-scrub-succeeded-with-a-server-unread.md) | A scrub succeeded though a server had read nothing |
+| [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |

@@ -35,7 +35,8 @@ const BACKLOG_FRACTION: usize = 16;
 /// Guests count as reading for so many tasks after a prompt read.
 const READING_TASKS: TaskId = 256;
 
-/// A device that has had one task for this long is *hung*.
+/// A device is *hung* once one task has been its oldest for this long. The time behind earlier tasks does not
+/// count, since a slow disk with a long queue is not hung.
 const MAX_TASK_TIME: Duration = Duration::from_secs(20);
 
 /// The rest of a longer tick was a pause of the process, and does not count against the device.
@@ -62,7 +63,7 @@ pub(crate) struct ReadMark(TaskId);
 struct Waiter {
     done: oneshot::Sender<Done>,
     bulk_bytes: usize,
-    /// How long the device has had the task.
+    /// How long it has been the device's oldest task.
     waited: Duration,
 }
 
@@ -247,13 +248,12 @@ impl Disk {
     pub fn tick(&self, elapsed: Duration) {
         let state = &mut *self.0.borrow_mut();
         let first_held_back = state.held_back.front().map_or(TaskId::MAX, |it| it.id);
-        state.is_hung = false;
-        for (&id, waiter) in &mut state.waiters {
-            if waiter.bulk_bytes == 0 || id < first_held_back {
-                waiter.waited += elapsed.min(MAX_TICK);
-                state.is_hung |= waiter.waited > MAX_TASK_TIME;
-            }
-        }
+        let begun = (state.waiters.iter_mut())
+            .filter(|(id, it)| it.bulk_bytes == 0 || **id < first_held_back);
+        state.is_hung = begun.min_by_key(|(id, _)| **id).is_some_and(|(_, oldest)| {
+            oldest.waited += elapsed.min(MAX_TICK);
+            oldest.waited > MAX_TASK_TIME
+        });
     }
 
     /// As of the last tick.

@@ -44,6 +44,22 @@ fn a_long_backlog_on_a_slow_disk_is_no_outage() {
 }
 
 #[test]
+fn nor_is_a_long_queue_of_guests_reads() {
+    let rig = Rig::new();
+    (0..60).for_each(|number| rig.write(number, 1).unwrap());
+    rig.settle();
+    let rows = Some(stonework_map::Rows::first(1));
+    let reads = Vec::from_iter((0..60).map(|number| rig.read_part(segment(number), 0, rows)));
+
+    for _ in 0..reads.len() - 1 {
+        rig.turn();
+        rig.tick(SECOND);
+        assert_eq!(rig.outage(), None);
+        rig.disk.step_in_order();
+    }
+}
+
+#[test]
 fn unreadable_slots_are_an_outage_that_loses_nothing_and_that_no_scrub_passes_over() {
     let rig = Rig::new();
     (0..4).for_each(|number| rig.write(number, 4).unwrap());
