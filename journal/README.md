@@ -350,3 +350,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2643](2643-a-clean-restart-gives-eio-to-a-write-that-waits-for-the-manager.md) | A clean restart gives EIO to a write that waits for the manager |
 | [2684](2684-a-scrub-succeeded-with-a-server-unread.md) | A scrub succeeded though a server had read nothing |
 | [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |
+| [2600](2600-writes-stall-for-a-minute-after-hung-servers-are-rebooted.md) | Writes stall for a minute after hung servers are rebooted |

@@ -48,10 +48,8 @@ pub(crate) fn tune(
     dead_timeout: Duration,
 ) -> io::Result<()> {
     let socket = SockRef::from(stream);
-    let second = Duration::from_secs(1);
-    let keepalive = TcpKeepalive::new().with_time(second.max(probe_after));
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&keepalive.with_interval(second.max(dead_timeout / 6)))?;
+    keep_alive(stream, probe_after, dead_timeout)?;
     cap_retransmission_timeout(stream);
     // The loopback interface cannot be congested. A congestion control that paces, where it is the
     // default, would only cost a timer for each packet.
@@ -63,6 +61,17 @@ pub(crate) fn tune(
         let _ = socket.set_tcp_congestion(b"reno");
     }
     socket.set_tcp_user_timeout(Some(dead_timeout))
+}
+
+/// Has the kernel probe a connection that has been silent for `probe_after`.
+pub(crate) fn keep_alive(
+    stream: &impl AsFd,
+    probe_after: Duration,
+    dead_timeout: Duration,
+) -> io::Result<()> {
+    let second = Duration::from_secs(1);
+    let keepalive = TcpKeepalive::new().with_time(second.max(probe_after));
+    SockRef::from(stream).set_tcp_keepalive(&keepalive.with_interval(second.max(dead_timeout / 6)))
 }
 
 /// Lets the acknowledgement of the coming response ride with the next request. The kernel does that
