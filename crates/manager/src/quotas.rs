@@ -3,7 +3,8 @@
 //! A server refuses only what would pass a volume's quota, so the quotas on one server must fit its
 //! disk. Volumes are thin, so a quota starts at nothing and is raised as its holder asks. What a holder
 //! *needs* for new blocks is granted while there is any room. What it *wishes* for, to make cleaning
-//! cheap, is granted only up to a fair share of the spare space.
+//! cheap, is granted only up to a fair share of the spare space. A need for much more than the volume
+//! stores is granted too, but can be won back as a wish can.
 //!
 //! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
 //! quota falls only in a record that ends a log, when there are none. To win space back from a live
@@ -169,7 +170,7 @@ pub(crate) struct Quotas {
     holds: BTreeMap<ServerId, Vec<Hold>>,
     /// The servers at which each volume's proposals have holds.
     proposed_on: BTreeMap<VolumeId, BTreeSet<ServerId>>,
-    /// What each holder has been granted of its need since its last commit.
+    /// What each holder has been granted of its need since its last commit, as far as that is credible.
     needs: BTreeMap<VolumeId, u64>,
     /// The volumes whose spare space is wanted back.
     shrinking: BTreeMap<VolumeId, Shrinking>,
@@ -271,6 +272,7 @@ impl Quotas {
     pub(crate) fn grant(
         &mut self,
         registry: &Registry,
+        liveness: &Liveness,
         next: &mut Volume,
         needed_parts: u64,
         wished_parts: u64,
@@ -307,8 +309,8 @@ impl Quotas {
         if !short.is_empty() && granted.shares == next.shares && may_wait && !next.log.is_fenced {
             self.refused.insert(next.id);
         }
-        self.needs
-            .insert(next.id, needed_parts.min(quota_parts(&granted)));
+        let credible_parts = needed_parts.min(credible_parts(registry, liveness, next));
+        (self.needs).insert(next.id, credible_parts.min(quota_parts(&granted)));
 
         let least_parts = needed_parts.max(need(next, live_parts(next)));
         let wished_parts = wished_parts
@@ -839,6 +841,12 @@ fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u6
             .unwrap_or(0)
     };
     volume.shares.iter().map(of_share).sum()
+}
+
+/// The most that a holder can keep for its need while others lack room. A liar would claim all that there is.
+fn credible_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u64 {
+    let parts = stored_parts(registry, liveness, volume).max(live_parts(volume));
+    need(volume, 2 * parts + parts_for(volume, FIRST_WRITES_BYTES))
 }
 
 /// Whether a member says that it has no room in the quota for what it must rebuild. Only a lying holder

@@ -791,7 +791,7 @@ impl Parts<'_> {
             .filter(|_| user.key != steward && self.registry.is_current())
         {
             // With no need there is nothing to wait for.
-            let _ = self.quotas.grant(self.registry, next, 0, 0);
+            let _ = self.quotas.grant(self.registry, self.liveness, next, 0, 0);
         }
         next.into()
     }
@@ -835,7 +835,13 @@ impl Parts<'_> {
         }
 
         let mut next = next::copy(volume);
-        let granted = (self.quotas).grant(self.registry, &mut next, needed_parts, wished_parts);
+        let granted = (self.quotas).grant(
+            self.registry,
+            self.liveness,
+            &mut next,
+            needed_parts,
+            wished_parts,
+        );
 
         // Only the steward may pass the volume's limit, or borrow the closers' reserve.
         if volume.log.is_fenced

@@ -267,6 +267,7 @@ impl Manager {
                     .recovery
                     .resume(registry, liveness, force)
                     .inspect(|_| audit!(WARN, force, "resumed the manager"))
+                    .inspect(|_| volumes::spread_grown(registry, liveness, planner))
                     .map(Reply::Recovered);
             }
             ConfirmName { name, id } => {

@@ -172,6 +172,9 @@ impl Registry {
         };
         let mut entry = VolumeEntry::new(name, record.clone());
         if let Some(mut old) = old.cloned() {
+            if old.record.size_bytes < record.size_bytes || !old.wanted_groups.is_empty() {
+                self.grown.insert(id);
+            }
             entry.needs_fence = old.needs_fence && old.record.generation == record.generation;
             old.note_grants(&record);
             entry.ended_attachments = old.ended_attachments;
@@ -208,6 +211,10 @@ impl Registry {
     /// A proposal that a lost manager may have signed has been stored again in this term.
     pub(crate) fn adopt_proposal(&mut self, volume: Volume) {
         self.adopt_volume(self.sign(volume));
+    }
+
+    pub(crate) fn take_grown(&mut self) -> BTreeSet<VolumeId> {
+        std::mem::take(&mut self.grown)
     }
 
     /// The volumes of which this term may make no record yet.

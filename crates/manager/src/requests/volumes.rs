@@ -220,8 +220,7 @@ pub(crate) fn resize(
             volume.record.code,
             size_bytes - volume.size_bytes,
         )?;
-        let mut added = planner.spread_volume(registry, liveness, id, size_bytes)?;
-        added.retain(|&it| check_reports_have_room(registry, [it].into_iter()).is_ok());
+        let added = groups_to_add(registry, liveness, planner, id, size_bytes)?;
         if !force {
             check_room_to_grow(registry, liveness, id, size_bytes, &added)?;
         }
@@ -229,6 +228,30 @@ pub(crate) fn resize(
         registry.want_size(id, size_bytes, added);
     }
     Ok(id)
+}
+
+fn groups_to_add(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    planner: &mut Planner,
+    id: VolumeId,
+    size_bytes: u64,
+) -> Result<Vec<GroupId>, Refusal> {
+    let mut added = planner.spread_volume(registry, liveness, id, size_bytes)?;
+    added.retain(|&it| check_reports_have_room(registry, [it].into_iter()).is_ok());
+    Ok(added)
+}
+
+/// A new size does not wait for its groups, so a recovery may find the one without the others.
+pub(crate) fn spread_grown(registry: &mut Registry, liveness: &Liveness, planner: &mut Planner) {
+    for id in registry.take_grown() {
+        let size_bytes = registry.volumes[&id].size_bytes;
+        if !registry.is_deleted(id)
+            && let Ok(added) = groups_to_add(registry, liveness, planner, id, size_bytes)
+        {
+            registry.want_size(id, size_bytes, added);
+        }
+    }
 }
 
 /// A volume that is on every server may promise more than there is, as any thin volume may. A

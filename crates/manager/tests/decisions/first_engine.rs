@@ -81,6 +81,7 @@ fn a_liar_that_shows_a_volume_without_its_groups_takes_no_name() {
     world.run(10 * SECOND);
     world.vouch_for("manager");
     world.resume(true).unwrap();
+    world.run(SECOND);
     world.create_on(B, "v", 4 * MIB);
     world.write(B, "v", 0, 4096, 2).unwrap();
 }

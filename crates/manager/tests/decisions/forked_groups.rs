@@ -1,6 +1,7 @@
 //! Blank disks do not vouch for a group's record in a back-up.
 
 use stonework_control::message::AdminRequest;
+use stonework_manager::DatabaseCopy;
 
 use crate::world::*;
 
@@ -10,6 +11,10 @@ fn restore_beside_blank_leavers(has_leaver_moved: bool) {
     world.detach("v");
     world.wait_ok();
     let backup = world.manager.copy();
+    move_and_restore(world, backup, has_leaver_moved);
+}
+
+fn move_and_restore(mut world: World, backup: DatabaseCopy, has_leaver_moved: bool) {
     for index in 0..6 {
         world.add_server(&format!("rack-{}", index + 6));
         let (name, drain) = (format!("s{index}"), true);
@@ -47,4 +52,75 @@ fn a_group_is_found_again_after_a_restore_beside_its_blank_leavers() {
 #[test]
 fn a_group_is_found_again_though_a_blank_leaver_has_a_new_address() {
     restore_beside_blank_leavers(true);
+}
+
+#[test]
+fn blank_leavers_do_not_vouch_for_a_group_that_was_empty_in_the_back_up() {
+    for has_volume in [true, false] {
+        let mut world = World::new(6);
+        world.create("v", 4 * MIB).unwrap();
+        if !has_volume {
+            let (name, force) = ("v".into(), true);
+            (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+        }
+        world.wait_ok();
+        let backup = world.manager.copy();
+        if !has_volume {
+            world.create("v", 4 * MIB).unwrap();
+        }
+        world.attach(A, "v", false).unwrap();
+        world.open(A, "v");
+        world.write(A, "v", 0, 4096, 1).unwrap();
+        world.detach("v");
+        world.wait_ok();
+        println!("groups: {}", world.manager.groups().count());
+        move_and_restore(world, backup, true);
+    }
+}
+
+/// Two members are dead, a third has lost its disk, and the manager has restarted.
+#[test]
+fn a_group_is_repaired_though_its_log_cannot_answer() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    world.wait_ok();
+    world.kill_host(A);
+    (0..2).for_each(|index| world.kill(index));
+    world.wipe(2);
+    world.restart_manager();
+    world.run(5 * SECOND);
+    for index in 0..2 {
+        world.add_server(&format!("rack-{index}"));
+        let (name, force) = (format!("s{index}"), true);
+        (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+    }
+    let (name, force) = ("v".into(), true);
+    let salvage = AdminRequest::SalvageVolume { name, force };
+    world.run_until(|world| {
+        world.run(SECOND);
+        world.admin(salvage.clone()).is_ok()
+    });
+}
+
+#[test]
+fn the_name_of_a_pending_deletion_can_be_confirmed_for_a_salvage() {
+    let mut world = World::with_volume(6);
+    let (name, id, force) = (String::from("v"), world.view("v").id, true);
+    world.detach("v");
+    world.wait_ok();
+    (0..4).for_each(|index| world.kill(index));
+    let deletion = AdminRequest::DeleteVolume {
+        name: name.clone(),
+        force,
+    };
+    world.admin(deletion).unwrap();
+    world.start_manager_on(world.manager.copy(), Provenance::Copy);
+    world.run(10 * SECOND);
+    world.vouch_for("manager");
+    let confirmation = AdminRequest::ConfirmName {
+        name: name.clone(),
+        id,
+    };
+    world.admin(confirmation).unwrap();
+    (world.admin(AdminRequest::SalvageVolume { name, force })).unwrap();
 }

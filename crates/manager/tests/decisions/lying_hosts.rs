@@ -163,7 +163,6 @@ fn a_reader_is_let_in_beside_a_holder_that_only_renews_its_log() {
 }
 
 #[test]
-#[should_panic(expected = "the empty disks are full")]
 fn a_host_that_asks_for_all_room_and_writes_nothing_keeps_no_neighbour_out() {
     let mut world = small_world();
     world.create_on(B, "v", 64 * MIB);
@@ -178,6 +177,17 @@ fn a_host_that_asks_for_all_room_and_writes_nothing_keeps_no_neighbour_out() {
         world.run(30 * SECOND);
     }
     outcome.unwrap();
+}
+
+#[test]
+fn a_host_that_keeps_asking_for_all_room_keeps_no_neighbour_out() {
+    let mut world = small_world();
+    world.create_on(B, "v", 64 * MIB);
+    world.create_on(A, "hoard", 1024 * MIB);
+    for index in 0..32 {
+        petition(&mut world, "hoard", ALL_ROOM);
+        world.write(B, "v", index * MIB, MIB, 1).unwrap();
+    }
 }
 
 #[test]

@@ -211,3 +211,21 @@ fn play(seed: u64) {
         assert_eq!(first_byte(world.wait_for(read)), byte);
     }
 }
+
+#[test]
+fn a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups() {
+    let mut world = World::with_volume(12);
+    let (backup, away) = (world.manager.copy(), strangers(&mut world));
+    world.delay_heartbeats(SECOND);
+    resize(&mut world, 1 << 40);
+    away.iter().for_each(|&it| world.kill(it));
+    world.run(SECOND / 2);
+    assert_eq!(world.record("v").shares.len(), 1);
+
+    world.start_manager_on(backup, Provenance::Backup);
+    away.iter().for_each(|&it| world.start(it));
+    world.run_until(|world| world.resume(false).is_ok());
+    world.run(10 * SECOND);
+    assert_eq!(world.record("v").size_bytes, 1 << 40);
+    assert_eq!(strangers(&mut world), [0; 0]);
+}

@@ -22,16 +22,16 @@ def case(control):
         c.volume("web", "16M")
         c.must("join", c.token("admin", "ann"), "--dir", f"{c.d}/ann")
         token = c.token("admin", "bob")
-        c.stop("manager")
+        c.pause("manager")
         subprocess.run(["cp", "-a", f"{c.d}/mgr", f"{c.d}/copy"], check=True)
-        c.start("manager")
+        c.resume("manager")
         c.wait_ok()
         # The servers would otherwise tell the copy that it is old.
         servers = [f"s{index}" for index in range(6)]
         for name in servers:
             c.stop(name)
-        c.must("node", "remove", "ann")
-        c.must("revoke", "bob")
+        c.must("node", "remove", "ann", "--wait", 0)
+        c.must("revoke", "bob", "--wait", 0)
 
         c.stop("manager")
         shutil.rmtree(f"{c.d}/mgr")
