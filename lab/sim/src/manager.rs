@@ -473,8 +473,14 @@ impl Manager {
     }
 
     pub fn handle_report(&self, server: ServerId, report: MemberReport) -> Option<Orders> {
+        let admission = (self.rows.borrow_mut().standings.entry(server).or_default())
+            .handle_report(server, &report, self.term);
+        // Only an admitted server is a witness, so the real manager admits while it relearns too.
         if !self.is_ready() {
-            return None;
+            return Some(Orders {
+                admission,
+                ..Orders::default()
+            });
         }
         for status in &report.volumes {
             let shares = status
@@ -486,17 +492,13 @@ impl Manager {
         self.dismiss_formers();
 
         // A server gets the records that it asks about, and those that name it.
-        let (rows, groups) = (&mut *self.rows.borrow_mut(), &self.facts.borrow().groups);
+        let (rows, groups) = (self.rows.borrow(), &self.facts.borrow().groups);
         let mut seats = groups.iter().flat_map(|group| group.sources());
         let is_concerned = !report.volumes.is_empty()
             || rows.volume.log.seat_of(server).is_some()
             || seats.any(|(_, seat)| seat.endpoint.server == server);
         Some(Orders {
-            admission: rows
-                .standings
-                .entry(server)
-                .or_default()
-                .handle_report(server, &report, self.term),
+            admission,
             groups: groups.clone(),
             volumes: (self.facts.borrow().ancestors.iter())
                 .chain(is_concerned.then_some(&rows.volume))
