@@ -355,3 +355,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2666](2666-a-salvage-and-a-replacement-wait-for-each-other.md) | A salvage and a replacement wait for each other |
 | [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |
 | [2668](2668-a-restore-drops-the-groups-that-a-growth-had-yet-to-add.md) | A restore drops the groups that a growth had yet to add |
+| [2683](2683-a-detach-left-no-line-in-the-audit-trail.md) | A detach could leave no line in the audit trail |

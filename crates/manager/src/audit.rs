@@ -5,13 +5,14 @@
 //! lines have a log target of their own, which the rate limiter lets through, and which does not
 //! depend on the module that writes them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 /// The log target of the lines that record what admins did. A log must never drop them.
 pub const AUDIT_TARGET: &str = "stonework_manager::audit";
 
 thread_local! {
     static ACTOR: RefCell<Option<String>> = const { RefCell::new(None) };
+    static LINES: Cell<u64> = const { Cell::new(0) };
 }
 
 /// While this lives, the lines that this thread writes name its actor.
@@ -38,6 +39,17 @@ impl Drop for Acting {
     }
 }
 
+/// How many lines this thread has written.
+pub(crate) fn count_lines() -> u64 {
+    LINES.get()
+}
+
+/// Counts a line, and returns who has caused it.
+pub(crate) fn begin_line() -> String {
+    LINES.set(LINES.get() + 1);
+    actor()
+}
+
 pub(crate) fn actor() -> String {
     ACTOR.with_borrow(|it| it.as_deref().unwrap_or("the manager").into())
 }
@@ -45,8 +57,9 @@ pub(crate) fn actor() -> String {
 /// Writes a line of the audit trail. The first argument is the level, and the rest are those of
 /// [`tracing::event!`].
 macro_rules! audit {
-    ($level:ident, $($line:tt)+) => {
-        tracing::event!(target: $crate::audit::AUDIT_TARGET, tracing::Level::$level, by = $crate::audit::actor(), $($line)+)
-    };
+    ($level:ident, $($line:tt)+) => {{
+        let by = $crate::audit::begin_line();
+        tracing::event!(target: $crate::audit::AUDIT_TARGET, tracing::Level::$level, by, $($line)+)
+    }};
 }
 pub(crate) use audit;

@@ -5,7 +5,7 @@ use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret};
 use stonework_map::PublicKey;
 
 use super::Manager;
-use crate::audit::{act_as, audit};
+use crate::audit::{act_as, audit, count_lines};
 use crate::confirmation::{self};
 use crate::recovery::{self};
 use crate::registry::{Event, Target};
@@ -91,9 +91,21 @@ impl Manager {
     }
 
     /// Applies an admin's request. The caller has checked the admin's role, and that the state is current.
+    ///
+    /// Most rules say in the audit trail what they have done. Any other change is written there as it was
+    /// asked for, so that none can be left out.
     pub(super) fn apply(&mut self, admin: PublicKey, request: AdminRequest) -> Response {
-        use AdminRequest::*;
         let _acting = act_as(self.registry.name_of(&admin));
+        let (change, lines) = (request.is_change().then(|| request.clone()), count_lines());
+        let reply = self.hand_to_rule(admin, request)?;
+        if let Some(request) = change.filter(|_| count_lines() == lines) {
+            audit!(INFO, ?request, "accepted a request");
+        }
+        Ok(reply)
+    }
+
+    fn hand_to_rule(&mut self, admin: PublicKey, request: AdminRequest) -> Response {
+        use AdminRequest::*;
         repeats::check_not_gone(self.revoked(), &request)?;
         let Self {
             registry,

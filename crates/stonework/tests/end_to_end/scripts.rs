@@ -91,6 +91,8 @@ fn a_repeated_command_tells_done_already_from_failed_and_the_audit_log_names_its
         "set a tenant's allowance",
         "changed a volume's limits",
         "added a server",
+        // It finds no attachment, and yet ends any that a lost manager has made.
+        "request=Detach",
         "revoked a key",
     ] {
         let line = log.lines().find(|it| it.contains(action)).expect(action);
