@@ -356,3 +356,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |
 | [2668](2668-a-restore-drops-the-groups-that-a-growth-had-yet-to-add.md) | A restore drops the groups that a growth had yet to add |
 | [2683](2683-a-detach-left-no-line-in-the-audit-trail.md) | A detach could leave no line in the audit trail |
+| [2685](2685-a-manager-exits-during-a-back-up.md) | A manager exits if it starts during a back-up |
+| [2686](2686-a-repeated-upgrade-skips-a-confirmation.md) | A repeated upgrade does not wait for its copy's name |

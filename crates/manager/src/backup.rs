@@ -99,7 +99,11 @@ pub fn back_up(config: &Config, file: &Path) -> Result<Contents, BackupError> {
     if config.etcd.is_none() && !Embedded::file(&config.data_dir).exists() {
         return Err(BackupError::Empty);
     }
-    let rows = match database::open(config) {
+    let rows = match config.etcd {
+        Some(_) => database::open(config).and_then(|mut it| it.load()),
+        None => Embedded::open_briefly(&config.data_dir).and_then(|mut it| it.load()),
+    };
+    let rows = match rows {
         Err(DatabaseError::InUse(_)) => {
             let address = ManagerAddress {
                 addresses: vec![config.listen.to_string()],
@@ -107,7 +111,7 @@ pub fn back_up(config: &Config, file: &Path) -> Result<Contents, BackupError> {
             };
             ManagerClient::new(key.clone(), address).rows()?
         }
-        database => database?.load()?,
+        rows => rows?,
     };
     if rows.is_empty() {
         return Err(BackupError::Empty);

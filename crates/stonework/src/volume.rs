@@ -419,10 +419,11 @@ pub fn fence_node(
     Ok(())
 }
 
+pub const SETTINGS_SECONDS: u64 = 60;
+
 /// Waits until the last change to the volume's name, limits or flattening would outlast the manager's database.
 pub fn await_settings(manager: &mut ManagerClient, volume: &VolumeView) -> Result<()> {
-    const WAIT_SECONDS: u64 = 60;
-    await_confirmation(WAIT_SECONDS, || manager.check_settings(volume, false))
+    await_confirmation(SETTINGS_SECONDS, || manager.check_settings(volume, false))
 }
 
 /// Waits until the right that the last change has ended would stay so on a snapshot of the manager's disk.

@@ -276,6 +276,41 @@ fn a_run_that_is_killed_as_soon_as_its_copy_exists_is_resumed() {
 }
 
 #[test]
+fn a_copy_whose_name_the_servers_lack_is_not_finished_yet() {
+    let (old, new) = both(6);
+    old.fill("a", 1);
+    assert_outcomes(&upgrade(&old, &new, ""), &[("a", "copied")]);
+    new.run("volume rename a unfinished");
+    let nodes = new.json("dev ps --dir cluster");
+    let servers = nodes
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|it| it["role"] == "server");
+    let pids = servers.map(|it| it["pid"].to_string());
+    assert!(
+        Command::new("sh")
+            .args(["-c", r#"kill -9 "$@""#, "sh"])
+            .args(pids)
+            .status()
+            .unwrap()
+            .success()
+    );
+    new.run("volume rename unfinished a --wait 0");
+
+    let mut command = upgrade_with(old.0.binary(), &old, &new, "");
+    let mut run = (command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn())
+    .unwrap();
+    let mut said = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("too few servers have confirmed")));
+    new.run("dev start --dir cluster");
+    assert_outcomes(&run.wait_with_output().unwrap(), &[("a", "already-copied")]);
+}
+
+#[test]
 fn the_old_disks_and_database_are_refused_untouched() {
     let old = Cluster::old(6);
     old.fill("a", 1);

@@ -30,7 +30,8 @@ pub(crate) fn create(
     let entry = &registry.volumes[&volume];
     if entry.record.pins.len() + entry.wanted_snapshots.len() >= Pin::MAX {
         let message = format!(
-            "{} has {} snapshots, which is the most; deleted ones count while clones need them",
+            "{} has {} snapshots, which is the most; deleted ones count while clones need them, or \
+             the snapshots that a rollback to them has passed",
             name.volume,
             Pin::MAX
         );

@@ -14,6 +14,7 @@ use super::program::{OldVolume, Program};
 use super::workspace::{Snapshot, Stage, Workspace};
 use super::{digest, tell};
 use crate::image::unfinished_name;
+use crate::volume::{SETTINGS_SECONDS, await_confirmation, await_settings};
 
 /// The old manager also raises a generation by itself, to close the last writer's or to collect garbage.
 /// A reading that meets this proves nothing, and is repeated.
@@ -64,6 +65,8 @@ impl Mover {
                  hint: if an earlier run made it, use that run's --work-dir; otherwise name only the other volumes, or delete this one from the new cluster"
             );
             self.check_is_current(name)?;
+            // The earlier run may have ended before the servers had the name.
+            await_confirmation(SETTINGS_SECONDS, || self.manager.check_name(&existing))?;
             return Ok(Outcome::AlreadyCopied);
         }
         ensure!(
@@ -94,7 +97,7 @@ impl Mover {
         self.manager
             .limit_volume(&temporary_name, original.limits)?;
         let copy = self.manager.rename_volume(&temporary_name, name)?;
-        crate::volume::await_settings(&mut self.manager, &copy)?;
+        await_settings(&mut self.manager, &copy)?;
         Ok(Outcome::Copied)
     }
 
