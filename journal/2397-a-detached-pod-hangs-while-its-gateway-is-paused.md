@@ -8,6 +8,7 @@ Promise: P188. The write stays in the kernel until the gateway runs again, and o
 Cause: `Link::watch` asks the manager only after `pause()`, so after a refused or lost connection. A request blocked on a silent socket never sets `has_waited`, and `has_ended` would not wake it.
 
 **Fix.** A transfer that a socket has not served for a second counts as waiting too, and is given up once the attachment has ended.
+A reader of this fix saw that a stall could then end a renamed claim whose name another volume of the host had got. So another address counts only if the name still means the same volume. That case has no test.
 
 **Cost.** A bridge whose requests wait for room now also asks the manager once a second.
 

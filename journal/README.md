@@ -358,3 +358,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2683](2683-a-detach-left-no-line-in-the-audit-trail.md) | A detach could leave no line in the audit trail |
 | [2685](2685-a-manager-exits-during-a-back-up.md) | A manager exits if it starts during a back-up |
 | [2686](2686-a-repeated-upgrade-skips-a-confirmation.md) | A repeated upgrade does not wait for its copy's name |
+| [2704](2704-a-csi-clone-of-another-source-succeeded.md) | A CSI clone of another source succeeded |
+| [2705](2705-a-claim-with-large-blocks-never-mounted.md) | A claim with large blocks never mounted |

@@ -230,11 +230,9 @@ impl Controller {
                     "{name} exists, with another size or source"
                 )));
             }
-            return match found(ask()) {
-                // The source may have been deleted since, and its name given again.
-                Err(status) if status.code() != tonic::Code::AlreadyExists => Err(status),
-                _ => self.grow(&old, range),
-            };
+            // The source may have been deleted since.
+            found(ask())?;
+            return self.grow(&old, range);
         }
 
         // A size that cannot be met must leave nothing behind.

@@ -18,6 +18,7 @@ use crate::file_system::Kind;
 use crate::programs::run;
 
 const BLOCK_BYTES: usize = 4096;
+const MAX_VOLUME_BLOCK_BYTES: usize = 64 << 10;
 const ZEROS: Block = [0; BLOCK_BYTES];
 
 /// Zeros follow it. It is stored, so later releases must know it too.
@@ -76,10 +77,16 @@ pub(crate) fn undo_unfinished(device: &Path) -> Result<()> {
     if block_at(&File::open(device)?, 0)? != marked_block() {
         return Ok(());
     }
-    for offset in [BLOCK_BYTES, 0] {
-        // The kernel would cut a longer discard within a block, which would then not become a hole.
+    // A block that is discarded in two parts does not become a hole. The kernel would cut a long discard so.
+    let head = format!("--length={MAX_VOLUME_BLOCK_BYTES}");
+    let rest_of_head = format!("--length={}", MAX_VOLUME_BLOCK_BYTES - BLOCK_BYTES);
+    for (offset, extent) in [
+        (MAX_VOLUME_BLOCK_BYTES, "--step=1GiB"),
+        (BLOCK_BYTES, &rest_of_head),
+        (0, &head),
+    ] {
         run(Command::new("blkdiscard")
-            .args(["--force", "--step=1GiB", &format!("--offset={offset}")])
+            .args(["--force", &format!("--offset={offset}"), extent])
             .arg(device))?;
     }
     Ok(())

@@ -218,17 +218,21 @@ impl Link {
     /// Returns once the attachment is known to have ended. A gateway that is away cannot say so, and
     /// the manager is therefore asked whenever requests wait.
     pub(crate) fn watch(&self, api: &Api, volume: &str, serial: &str, host: &str) {
+        let is_gone = || self.address.is_removed() || is_detached(api, serial);
         while !self.vigil.has_ended.load(SeqCst) {
             sleep(WATCH_INTERVAL);
             if self.vigil.has_waited.swap(false, SeqCst) {
                 tracing::warn!("requests to {volume} have had to wait for the gateway");
                 let has_ended = match Address::fetch(api, volume, host) {
-                    Ok(address) => address.secret != self.address.secret,
+                    Ok(address) if address.secret == self.address.secret => false,
+                    // The volume may have been renamed, and its name given to another.
+                    Ok(_) => match api.get::<Volume>(&format!("/volumes/{volume}")) {
+                        Ok(named) if named.serial == serial => true,
+                        _ => is_gone(),
+                    },
                     Err(status) => match status.code() {
                         // The volume may only have been renamed.
-                        Code::NotFound | Code::PermissionDenied => {
-                            self.address.is_removed() || is_detached(api, serial)
-                        }
+                        Code::NotFound | Code::PermissionDenied => is_gone(),
                         Code::Unauthenticated => self.address.is_removed(),
                         _ => false,
                     },
