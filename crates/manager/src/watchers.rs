@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::{AttachmentId, Serving};
-use stonework_map::{Afterwards, Petition};
 
 use crate::liveness::MAX_SILENCE;
 use crate::long_polls::Link;
@@ -21,7 +20,7 @@ const EPHEMERAL_GRACE: Duration = Duration::from_secs(15);
 /// Opening a volume takes milliseconds, so one that is not served after this long is stuck.
 const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
 /// A node whose watch is this late may have requests that have hung for as long.
-pub(crate) const MAX_LATENESS: Duration = Duration::from_secs(10);
+const MAX_LATENESS: Duration = Duration::from_secs(10);
 const MAX_URI_BYTES: usize = 512;
 
 /// See [`Serving`].
@@ -39,8 +38,6 @@ struct Watcher {
     serving: BTreeMap<AttachmentId, Option<String>>,
     /// The attachments that it has said it serves, now or earlier.
     ever_served: BTreeSet<AttachmentId>,
-    /// The attachments that it has asked to open and not to release, and when.
-    opened_at: BTreeMap<AttachmentId, Instant>,
     /// How far it last said that it has come in each of those, if it has watched at all.
     progress: Option<BTreeMap<AttachmentId, Progress>>,
     /// Since when it has been saying of each of its other attachments that it does not serve it.
@@ -104,30 +101,6 @@ impl Watchers {
         watcher.serving_link = link;
         watcher.expected_at = Some(until);
         watcher.links.insert(link, until + MAX_SILENCE);
-    }
-
-    pub(crate) fn handle_petition(
-        &mut self,
-        node: &str,
-        attachment: AttachmentId,
-        petition: &Petition,
-        now: Instant,
-    ) {
-        let opened_at = &mut self.by_node.entry(node.into()).or_default().opened_at;
-        match petition {
-            Petition::Open { .. } => _ = opened_at.insert(attachment, now),
-            Petition::Commit(it)
-                if matches!(it.afterwards, Afterwards::Release | Afterwards::Share(_)) =>
-            {
-                opened_at.remove(&attachment);
-            }
-            _ => {}
-        }
-    }
-
-    /// When the node opened the attachment, if it has told this process that, and not that it holds it no more.
-    pub(crate) fn opened_at(&self, node: &str, attachment: AttachmentId) -> Option<Instant> {
-        self.by_node.get(node)?.opened_at.get(&attachment).copied()
     }
 
     pub(crate) fn note_max_volumes(&mut self, node: &str, max_volumes: Option<u32>) {
@@ -266,7 +239,6 @@ impl Watchers {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.serving.remove(&attachment);
             watcher.ever_served.remove(&attachment);
-            watcher.opened_at.remove(&attachment);
             watcher.unserved_since.remove(&attachment);
         }
     }

@@ -141,7 +141,6 @@ impl Manager {
                     attachments::note_petition(&mut self.registry, attachment, &petition);
                     self.upkeep.review_now(volume);
                 }
-                (self.watchers).handle_petition(&node, attachment, &petition, now);
                 // A snapshot's reader has no say in the volume.
                 let is_refresh = petition == Petition::Refresh || is_snapshots;
                 let petition = (!is_refresh).then_some((attachment, petition));
