@@ -8,6 +8,8 @@
 
 **Fix.** The import fills `unfinished-NAME-…`, and renames it when it is whole, as `upgrade` does. The guess is gone, since no other command comes by that name unawares. The deletion waits 15 s for a manager.
 
+An import that is given up while its new name waits for the servers keeps the whole volume, since others may use it by then. At first it did not say so, which an independent test of this fix found (`an_interrupted_import_keeps_its_volume.py`).
+
 **Not chosen.** The manager could delete the volume with its silent node, as it does a temporary snapshot. But a manager on an old copy would then destroy data unasked. A fixed name would let the next import delete the leftover, and also an admin's volume of that name.
 
 **Cost.** The end of an import needs the manager, and waits five minutes for it. Of two imports under one name, the second fails only at its end. A killed import leaves its unfinished volume for the admin to delete.

@@ -1,4 +1,4 @@
-# 2680: The health was `ok` while the calls of a program that uses the library hung
+# 2680: The health is `ok` while the calls of a program that uses the library hang
 
 **Found by** the check of the first engine's promises, by a model ([0172](first-engine/0172-ok-while-guests-hang.md)).
 
@@ -6,10 +6,9 @@
 
 **Cause.** Only silent gateways counted, since a program keeps in touch only while it has a volume open.
 
-**Fix.** A program that has opened a volume as its holder, and not released it, counts like a gateway. `--wait-ok` waits for neither.
+**Open.** One attempt was taken back. A program that had opened a volume as its holder, and not released it, counted like a silent gateway. But `close` gives the release up after two seconds.
+So a pause of the manager or of two servers left the cluster `unavailable` after a clean exit, until an admin detached the volume. An independent test of that change, by a model, found this. A lasting false alarm after an ordinary fault is worse than the bug.
 
-**Cost.** The volume of a program that has crashed is `unavailable` until it is opened again or detached.
+**What a cure needs.** The manager must tell a program that has ended from one that is cut off. Both lose their links within seconds, so it would need the reason for that, or a last word that outlasts a pause.
 
-**What is left.** A program that shares or only reads a volume does not say when it closes that, so its silence does not count. A new manager does not know of a holder that was deposed before it started.
-
-**Test.** `a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off`.
+**Tests.** `a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off` is expected to fail. `the_cluster_stays_unavailable_after_a_program_has_closed_its_volume.py`, alone and with `servers`, guards against the attempt's bug.

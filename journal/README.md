@@ -330,7 +330,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2532](2532-an-ended-join-token-admits-an-admin.md) | An ended join token admits an admin |
 | [2533](2533-the-removal-of-an-images-server-never-ends.md) | The removal of an image's server never ends |
 | [2534](2534-the-manager-does-not-start-and-needs-its-back-up.md) | The manager does not start, and needs its back-up |
-| [2680](2680-ok-while-a-programs-calls-hang.md) | The health was `ok` while the calls of a program that uses the library hung |
+| [2680](2680-ok-while-a-programs-calls-hang.md) | The health is `ok` while the calls of a program that uses the library hang |
 | [2681](2681-small-things-for-the-operator.md) | Small things that misled an operator |
 | [2682](2682-five-bugs-of-the-first-engine.md) | Five bugs of the first engine, tried on the second |
 | [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |

@@ -172,11 +172,16 @@ impl OpenedImport {
         let draft = self.import.make_draft(&mut admin, new, image_bytes)?;
         let node = attachment.node().to_owned();
         let filled = self.fill(&draft.name, attachment, &mut monitor);
-        let published = filled.and_then(|copied| {
-            publish(&mut admin, &draft, &name, &monitor)?;
-            Ok(copied)
-        });
-        published.map_err(|error| discard(&mut admin, &draft, &node, error))
+        let copied = filled.map_err(|error| discard(&mut admin, &draft, &node, error))?;
+        let published = publish(&mut admin, &draft, &name, &monitor);
+        published.map(|()| copied).map_err(|error| match admin.show_volume(&name) {
+            // Others may have begun to use it by that name, so it is not deleted.
+            Ok(named) if named.id == draft.id => error.context(format!(
+                "the import has left {name} behind, which is whole, but its servers may lack that name\n\
+                 hint: see `stonework status`; then use the volume, or delete it"
+            )),
+            _ => discard(&mut admin, &draft, &node, error),
+        })
     }
 
     fn fill(
@@ -254,7 +259,10 @@ fn discard(
     let delete = || admin.delete_volume_if(&draft.name, is_own);
     match ask_patiently(Instant::now(), RESTART_SECONDS, delete) {
         Ok(true) => error.context("the import failed, so its volume was deleted again"),
-        Err(gone) if gone.refusal() == Some(RefusalKind::NotFound) => error,
+        Err(gone) if gone.refusal() == Some(RefusalKind::NotFound) => error.context(format!(
+            "the import failed, and {} has been renamed or deleted\nhint: `stonework volume list` shows what is left behind",
+            draft.name
+        )),
         Ok(false) | Err(_) => error.context(format!(
             "the import failed, and has left {0} behind\nhint: run `stonework volume delete {0}`",
             draft.name

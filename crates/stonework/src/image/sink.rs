@@ -1,13 +1,16 @@
 //! Where an image is written: a file, a block device or a pipe.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{
+    FileExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown,
+};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{FallocateFlags, OFlags, XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 use stonework_control::Size;
 use tempfile::TempPath;
 
@@ -110,11 +113,9 @@ impl Sink {
             .with_context(cannot)?
             .into_parts();
         file.set_len(size_bytes.unwrap_or(0)).with_context(cannot)?;
-        // The old mode is meant for the old owner and group, and only root can always keep those.
-        if let Some(old) = old
-            && fchown(&file, Some(old.uid()), Some(old.gid())).is_ok()
-        {
-            (file.set_permissions(old.permissions())).with_context(cannot)?;
+        if let Some(old) = old {
+            // After a failure, at most the old file's owner has gained access.
+            let _ = copy_access(&path, &old, &file);
         }
         Ok((
             sink(file, Kind::File),
@@ -174,6 +175,26 @@ impl Sink {
             synced => synced,
         }
     }
+}
+
+/// Opens a private file to those who may use the old one. A mode means what it did only with the same owner,
+/// group and ACL, so it comes last.
+fn copy_access(old_path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
+    const ACL: &str = "system.posix_acl_access";
+    fchown(file, Some(old.uid()), Some(old.gid()))?;
+
+    let mut acl = vec![0; 64 << 10];
+    match getxattr(old_path, ACL, &mut acl[..]) {
+        Ok(length) => fsetxattr(file, ACL, &acl[..length], XattrFlags::empty())?,
+        Err(Errno::NOTSUP) => {}
+        // The new file may have got one from its directory.
+        Err(Errno::NODATA) => match fremovexattr(file, ACL) {
+            Ok(()) | Err(Errno::NODATA) => {}
+            Err(error) => return Err(error.into()),
+        },
+        Err(error) => return Err(error.into()),
+    }
+    file.set_permissions(Permissions::from_mode(old.mode() & 0o777))
 }
 
 /// Whether the file is as a shell's `>` leaves it, so that it can have holes.
