@@ -17,6 +17,5 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A sharer's waiting write that is served in parts gets EIO for its copy, even if it had changed nothing. | 2442 |
 | A server that restarts during a scrub forgets the damage that it has counted. On a full file system its file `revocations` may never be written. | 2065 |
 | `upgrade` waits for ever for an old volume whose export stalls, and so holds up the rest. | 2348 |
-| `strict.py`'s story `round_trips` reports P14 as broken, since it takes each close for two generations, and some take three. | |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).

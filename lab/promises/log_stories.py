@@ -6,7 +6,6 @@
 import asyncio
 import itertools
 import json
-import math
 import random
 import time
 from collections import Counter
@@ -33,8 +32,6 @@ MAX_ROUNDS = 40
 ROUNDS_AT_A_CLOSE = 12
 # PROTOCOL.md has a shared log closed once it has had entries for so long.
 SHARED_LOG_SECONDS = 30
-# One for the steward that closes a shared log, and one for the next log.
-GENERATIONS_PER_CLOSE = 2
 COLD_READ_ROUNDS = 2
 
 
@@ -397,6 +394,8 @@ def round_trips(c: Rig) -> None:
     c.must_end("P45", "the gateway has restarted", [(each, WRITE, 1, 1) for each in c.attached])
     c.heal()
     generations = [generation()]
+    logs_used = lambda: int(c.metric(gateway_of(sharer), "gateway_shared_logs_total"))
+    first_log = logs_used()
     for who, attachment in ("a holder's", holder), ("a sharer's", sharer):
         must_take(COLD_READ_ROUNDS, f"{who} reads with a cold index", attachment, READ, 1)
         for size, count in ("small", 1), ("large", 64):
@@ -410,5 +409,5 @@ def round_trips(c: Rig) -> None:
 
     write_until_a_close("small", 1)
     write_until_a_close("large", 64)
-    closes, seconds = math.ceil((generations[-1] - generations[0]) / GENERATIONS_PER_CLOSE), time.monotonic() - began
-    c.verdict("P14", closes <= seconds / SHARED_LOG_SECONDS, f"the shared log was closed {closes} times in {seconds:.0f} s")
+    closes, seconds = logs_used() - first_log, time.monotonic() - began
+    c.verdict("P14", 2 <= closes <= seconds / SHARED_LOG_SECONDS, f"the shared log was closed {closes} times in {seconds:.0f} s")
