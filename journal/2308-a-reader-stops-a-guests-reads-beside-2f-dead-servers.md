@@ -6,9 +6,22 @@
 
 **Cause.** A reader puts the volume into shared mode, in which a read needs a quorum of the log.
 
-**Open.** The cure is a reader that leaves the holder alone, which is a new design. Shared reads from 2f+1 members would be unsafe.
+**Fix.** There were three ways to stop the guest.
 
-A smaller design is untried. An exclusive writer is the only author of its shared log, so it could remember which of its entries are acknowledged. It would then need only 2f+1 members to say that the log is open, and k fragments of each entry.
-Sectors with a write in flight would still need a quorum. The hard part is to prove that no earlier process or writer has had that log.
+- *The servers die while it shares.* An exclusive writer is the only author of every log that was made after its claim, whose record stops all earlier processes. So it remembers its entries.
+  When no quorum answers for half a second, it takes k fragments of each, and 2f+1 members' word that the log is open. Reads try a quorum first, so nothing changes while one is up.
+- *A reader comes or goes afterwards.* The guest changes its mode only once quorums of the log and of each group have answered it, so the newcomer waits.
+- *The steward fences the log before the manager has missed the servers.* See [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md).
 
-**Test.** `lab/reproducers/finds/sharing/a_reader_stops_a_guests_reads_beside_2f_dead_servers.py`, which is expected to fail.
+| other option | why not |
+|---|---|
+| A reader that leaves the holder in sole mode | The reader would have to ask the holder, which may lie, or be on no network of the reader's. |
+| Shared reads from 2f+1 members | They can miss an acknowledged write. |
+| The same for a lone `--mode shared` writer | A second one may be attached with no record, and a lying one could then write unseen. |
+
+**Cost.** The first read without a quorum takes half a second. A change of mode takes one more round trip, during which the guest runs.
+
+**What remains.** A block whose write was in its second round when the servers died cannot be read until one is back. A reader may have returned that entry, so the old contents are unsafe. A close may drop it, so the new ones are too.
+Servers that die during a change of mode or a close also still stop reads.
+
+**Tests.** `watched_holders::` in the simulator, with the mutants `reads_past_own_entries`, `few_own_witnesses` and `leaves_without_quorums`, and `lab/reproducers/finds/sharing/a_reader_stops_a_guests_reads_beside_2f_dead_servers.py`. One of those stories is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The planner touches only groups that m members vouch for, even if they have no volume, and `lightest_group` falls back on the dead ones.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** In a group without volumes, a member that is down and given up counts as vouching, so the planner replaces it. A group with fewer than m members left is not in the pool: it gets no new volume, and does not use up its servers' share of groups.
 
-**Test.** `lab/reproducers/finds/operator/new_volumes_hang_for_good_after_three_lost_servers_were_replaced.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `new_volumes_work_after_three_lost_servers_were_replaced`, and `lab/reproducers/finds/operator/new_volumes_hang_for_good_after_three_lost_servers_were_replaced.py`.

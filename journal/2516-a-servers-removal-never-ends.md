@@ -6,6 +6,8 @@
 
 **Cause.** `nodes_with_old_records` wants the revision of the holder's commit, and an unused standby hears nothing of a commit.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** Each of a volume's records is news to its standbys, as it is to the readers of its snapshots.
 
-**Test.** `lab/reproducers/finds/operator/server_remove_never_ends_beside_a_standby.py`, which is expected to fail.
+**Cost.** A standby's gateway sends one watch and one petition for each commit of the holder.
+
+**Test.** `lab/reproducers/finds/operator/server_remove_never_ends_beside_a_standby.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `has_stale_seat` retires the reader's empty log while the silent two still count as up. The rest is as in 2518.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** That of [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md).
 
-**Test.** `lab/reproducers/finds/slow/a_reader_hangs_when_a_server_restarts_as_two_others_fall_silent.py`, which is expected to fail.
+**Test.** `lab/reproducers/finds/slow/a_reader_hangs_when_a_server_restarts_as_two_others_fall_silent.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `can_be_left` tells the holder to leave its log once three members are up. But no petition is judged until q have answered the new term's check, and a holder that may have left reads nothing.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** The demand to leave a log is withheld until that log is checked in this term. A holder asks the manager before it leaves, and now stays if the answer lacks the demand.
 
-**Test.** `lab/reproducers/finds/slow/a_running_guest_stops_reading_when_dead_servers_are_replaced_after_a_managers_restart.py`, which is expected to fail.
+**Cost.** None: the commit could not have been recorded.
+
+**Tests.** `a_holder_reads_on_when_two_dead_members_are_replaced_after_a_managers_start`, and `lab/reproducers/finds/slow/a_running_guest_stops_reading_when_dead_servers_are_replaced_after_a_managers_restart.py`.

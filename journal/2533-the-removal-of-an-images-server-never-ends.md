@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [2463](2463-a-removal-ignored-the-host-of-a-clone.md) waits for the hosts of clones, and so spreads [2516](2516-a-servers-removal-never-ends.md) to them. That fix stays, since its bug stopped guests.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** That of 2516.
 
-**Test.** `lab/reproducers/finds/operator/server_remove_never_ends_beside_a_clones_standby.py`, which is expected to fail.
+**Test.** `lab/reproducers/finds/operator/server_remove_never_ends_beside_a_clones_standby.py`.

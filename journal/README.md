@@ -351,6 +351,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2684](2684-a-scrub-succeeded-with-a-server-unread.md) | A scrub succeeded though a server had read nothing |
 | [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |
 | [2600](2600-writes-stall-for-a-minute-after-hung-servers-are-rebooted.md) | Writes stall for a minute after hung servers are rebooted |
+| [2622](2622-a-reader-took-a-manager-that-held-its-petition-for-an-absent-one.md) | A reader took a manager that held its petition for an absent one |
 | [2665](2665-blank-leavers-fork-a-group-that-was-empty-in-the-back-up.md) | Blank leavers fork a group that was empty in the back-up |
 | [2666](2666-a-salvage-and-a-replacement-wait-for-each-other.md) | A salvage and a replacement wait for each other |
 | [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |

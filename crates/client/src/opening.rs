@@ -40,8 +40,12 @@ impl Opening {
             Access::Exclusive | Access::Shared => Role::Writer,
         };
         let credentials = attachment.credentials();
+        let handle = Handle::start(resources, Tuning::default(), key, role, credentials);
+        if access == Access::Exclusive {
+            handle.set_exclusive();
+        }
         Rc::new(Self {
-            handle: Handle::start(resources, Tuning::default(), key, role, credentials),
+            handle,
             access,
             is_standby: Cell::new(is_standby),
             changes: Cell::new(0),

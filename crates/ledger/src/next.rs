@@ -76,6 +76,11 @@ pub fn needs_close(volume: &Volume) -> bool {
     volume.log.is_fenced || !volume.is_idle() && !is_stewards(volume)
 }
 
+/// Whether the next record replaces a fenced log.
+pub fn ends_close(volume: &Volume, next: &Volume) -> bool {
+    volume.log.is_fenced && next.log.id != volume.log.id
+}
+
 /// A host that opens a volume becomes its last writer.
 fn is_stewards(volume: &Volume) -> bool {
     (volume.user).is_some_and(|user| user.incarnation != volume.last_writer)

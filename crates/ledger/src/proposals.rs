@@ -3,7 +3,8 @@
 //! A manager that is restored from a back-up must not sign a second record under a revision that its
 //! predecessor has used. So a record is signed only once 2f+1 members of the log of the record before it
 //! have stored it as a proposal. A restored manager asks q members of that log, and one correct member is
-//! in both sets.
+//! in both sets. A log without room takes 4f for both, so that a detached volume can be read beside 2f dead
+//! servers even after a manager's start.
 //!
 //! A back-up may be so old that its log has long been left, and its members have had new disks since. Such a
 //! disk knows of no later record. So 3f+1 of the answers must come from *witnesses*, which have the disks that
@@ -29,12 +30,10 @@ pub async fn propose(session: &Session, proposal: Signed<Proposal>, closing_quor
 
     // A lying closer may never have shown the fence to the log, and the deposed holder would then go on
     // reading. The q members learn of the fence here at the latest.
-    let code = before.code.log();
-    let ends_a_close = before.log.is_fenced && next.log.id != before.log.id;
-    let needed = if ends_a_close && !mutant!(trusts_closer_to_fence) {
+    let needed = if crate::next::ends_close(&before, next) && !mutant!(trusts_closer_to_fence) {
         closing_quorum
     } else {
-        closing_quorum.min(code.witnesses() - usize::from(mutant!(few_stores)))
+        closing_quorum.min(before.proposal_quorum())
     };
     ask_log(session, Body::Propose(Box::new(proposal)))
         .count_done(needed)
@@ -55,7 +54,8 @@ pub enum Relearned {
 
 /// Asks q members of the log of the session's record, who from then on refuse lower terms.
 /// `lost` are the members that are lost by now, which no record may have been able to say.
-pub async fn relearn(session: &Session, term: Term, lost: LostMembers) -> Relearned {
+/// `legacy` says that the next record may have been signed by a release in which 2f+1 members sufficed for any log.
+pub async fn relearn(session: &Session, term: Term, lost: LostMembers, legacy: bool) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
     let mut round = ask_log(session, Body::Promise { term });
     mutant!(relearns_from_group => round = {
@@ -68,7 +68,11 @@ pub async fn relearn(session: &Session, term: Term, lost: LostMembers) -> Relear
     let mut highest: Option<Verified<Proposal>> = None;
 
     let code = known.code.log();
-    let quorum = lost.quorum(code) - usize::from(mutant!(few_relearned));
+    let most = match known.log.quota_bytes == 0 && !legacy {
+        true => code.survivors() - usize::from(mutant!(few_idle_relearned)),
+        false => code.quorum(),
+    };
+    let quorum = lost.quorum(code).min(most) - usize::from(mutant!(few_relearned));
     let (mut answers, mut witnesses) = (BTreeSet::new(), 0);
     while answers.len() < quorum || witnesses < quorum.min(3 * code.faults() + 1) {
         let answer = round.next().await;

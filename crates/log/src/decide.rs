@@ -164,7 +164,7 @@ impl Inquiry<'_> {
     /// Whether q members have an entry that has just been found to count. One that was in flight a round ago usually
     /// has arrived by now. A liar's word is worth as much here as its acknowledgement of a write-back would be.
     async fn is_stored(&self, poll: &mut Poll, tally: &mut Tally) -> bool {
-        let Asker::Reader(patience) = self.asker else {
+        let (Asker::Reader(patience), true) = (&self.asker, tally.needs_author) else {
             return false;
         };
         let needed = self.code().quorum() - usize::from(mutant!(few_keepers));
@@ -179,7 +179,7 @@ impl Inquiry<'_> {
         };
         let context = self.session.context();
         let taken = context.now() - poll.asked_at;
-        (context.timeout(taken.max(patience).min(READERS_SLACK), the_rest)).await;
+        (context.timeout(taken.max(*patience).min(READERS_SLACK), the_rest)).await;
         tally.holders >= needed
     }
 

@@ -11,6 +11,7 @@
 mod append;
 mod decide;
 mod fence_check;
+mod own_entries;
 mod recover;
 pub mod replica;
 mod shared;

@@ -323,8 +323,19 @@ impl LogPlacer<'_> {
     /// The part of that which is quick to tell: whether enough of the volume's present servers are up.
     fn can_be_left(&self, volume: &Volume) -> bool {
         let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
-        log_members(volume).filter(is_up).count() >= volume.code.log().witnesses()
+        log_members(volume).filter(is_up).count() >= self.proposal_quorum(volume)
             && (volume.is_idle() || self.can_store(volume))
+    }
+
+    /// [`Volume::proposal_quorum`], unless an admin has given up so many members that it could never be reached.
+    pub(crate) fn proposal_quorum(&self, volume: &Volume) -> usize {
+        let members = self.registered_members(volume);
+        let given_up = members.filter(|it| self.registry.servers[it].is_given_up);
+        let code = volume.code.log();
+        match code.width() - given_up.count() < code.survivors() {
+            true => code.witnesses(),
+            false => volume.proposal_quorum(),
+        }
     }
 
     /// Whether enough servers are up for a close.

@@ -321,7 +321,7 @@ impl Records {
             closing_quorum,
             ..
         } = &mut work.stage
-            && parts.closing_quorum(id) < *closing_quorum
+            && parts.closing_quorum(next) < *closing_quorum
         {
             *closing_quorum = parts.send_proposal(next);
         }
@@ -539,7 +539,8 @@ impl Parts<'_> {
         let registry = &*self.registry;
         let lost = self.lost_members(id);
         let (credentials, term) = (registry.credentials(id), registry.meta.term);
-        (self.commands).push(StewardCommand::Relearn(credentials, term, lost));
+        let legacy = registry.may_have_legacy_successor(id);
+        (self.commands).push(StewardCommand::Relearn(credentials, term, lost, legacy));
         Stage::Relearning { lost }
     }
 
@@ -553,19 +554,24 @@ impl Parts<'_> {
         }
     }
 
-    /// Returns the quorum with which the proposal may end a close.
+    /// Returns the most members that must store it.
     fn send_proposal(&mut self, next: &Volume) -> usize {
         let proposal = self.registry.sign_proposal(next.clone()).into();
         let (credentials, quorum) = (
             self.registry.credentials(next.id),
-            self.closing_quorum(next.id),
+            self.closing_quorum(next),
         );
         (self.commands).push(StewardCommand::Propose(credentials, proposal, quorum));
         quorum
     }
 
-    fn closing_quorum(&self, id: VolumeId) -> usize {
-        (self.lost_members(id)).quorum(self.registry.volume(id).code.log())
+    fn closing_quorum(&self, next: &Volume) -> usize {
+        let volume = self.registry.volume(next.id);
+        let quorum = self.lost_members(next.id).quorum(volume.code.log());
+        match next::ends_close(volume, next) {
+            true => quorum,
+            false => quorum.min(self.placer().proposal_quorum(volume)),
+        }
     }
 
     fn lost_members(&self, id: VolumeId) -> LostMembers {

@@ -33,6 +33,19 @@ pub struct SimulatedSettings {
 #[derive(Clone, Debug, Default)]
 pub struct DatabaseCopy(BTreeMap<Vec<u8>, Vec<u8>>);
 
+impl DatabaseCopy {
+    /// The same state, after a term of a release in which 2f+1 members sufficed for any proposal.
+    pub fn of_earlier_release(mut self, manager: PublicKey) -> Self {
+        let rows = Vec::from_iter(self.0.clone());
+        let mut state = State::load(&rows, manager).expect("the rows are a manager's own");
+        state.meta.term.0 += 1;
+        for (key, value) in state.take_changes() {
+            self.0.extend(value.map(|value| (key, value)));
+        }
+        self
+    }
+}
+
 /// How a database has come to a manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Provenance {

@@ -57,6 +57,8 @@ pub enum Petition {
 pub enum Declined {
     /// No manager has answered. The petition may have taken effect, or may yet.
     Unreachable,
+    /// A manager runs, and cannot judge the petition yet. That too may have taken effect, or may yet.
+    Deferred,
     /// The sender's attachment has ended.
     Detached,
 }

@@ -80,6 +80,7 @@ impl Handle {
             watchdog: Rc::default(),
             holder: RefCell::new(None),
             has_claimed: Cell::new(matches!(role, Role::Reader | Role::Snapshot(_))),
+            is_exclusive: Cell::new(false),
             is_holding: Cell::new(false),
             keeps_sharing: Cell::new(false),
             is_releasing: Cell::new(false),
@@ -91,6 +92,12 @@ impl Handle {
             _life: resources.context.spawn(state.clone().live()),
             state,
         }
+    }
+
+    /// Tells a handle that has just been started that no other attachment may write while its own may. It then
+    /// goes on reading beside 2f dead servers even if it has readers.
+    pub fn set_exclusive(&self) {
+        self.state.is_exclusive.set(true);
     }
 
     /// Ends once this is its attachment's one process, so that the next one will stop it. Until then it
@@ -158,6 +165,7 @@ impl Handle {
     /// Makes a standby a writer. It must have the credentials in which the manager has done that.
     pub fn take_over(&self) {
         assert_eq!(self.state.role.replace(Role::Writer), Role::Standby);
+        self.state.note_sole_writer();
         self.state.changed().notify();
     }
 
@@ -253,6 +261,8 @@ struct State {
     holder: RefCell<Option<Rc<Holder>>>,
     /// Whether the manager has taken this process's claim, or it needs none.
     has_claimed: Cell<bool>,
+    /// Whether no other attachment may write while this one may.
+    is_exclusive: Cell<bool>,
     /// Whether the holder has opened the volume, and has not begun to leave it.
     is_holding: Cell<bool>,
     /// Whether the shared log is in use whatever the credentials demand.
@@ -328,6 +338,7 @@ impl State {
     async fn claim(&self) {
         let has_predecessor = !self.has_claimed.get() && self.manager.claim().await;
         self.has_claimed.set(true);
+        self.note_sole_writer();
         self.changed().notify();
         if !has_predecessor || self.role.get() != Role::Writer || mutant!(keeps_predecessors_log) {
             return;
@@ -337,6 +348,14 @@ impl State {
         while self.session().volume().is_shared() && self.session().volume().log.id == log {
             self.manager.ask(Petition::Retire(log)).await;
             backoff.pause().await;
+        }
+    }
+
+    /// The answer to a claim or a takeover has the record that stops all earlier writers.
+    fn note_sole_writer(&self) {
+        if self.is_exclusive.get() && self.has_claimed.get() && self.role.get() == Role::Writer {
+            let revision = self.session().newest().revision;
+            self.sharer.alone_after.set(Some(revision));
         }
     }
 
@@ -425,8 +444,8 @@ impl State {
         })
     }
 
-    /// Ends when the volume is this writer's alone, and its entries are settled. Only a manager can end
-    /// an opening, so a sharer goes on sharing until one has answered.
+    /// Ends when the volume is this writer's alone, and its entries are settled. An opening takes a
+    /// manager and quorums of the servers, so a sharer goes on sharing until those have answered.
     async fn holding_is_due(&self) {
         self.changed()
             .until(|| self.role.get() == Role::Writer)
@@ -435,6 +454,9 @@ impl State {
             if !self.wants_sole() {
                 self.keeps_sharing.set(!mutant!(opens_without_manager));
                 self.changed().until(|| self.wants_sole()).await;
+                let is_shared = || self.session().newest().is_shared();
+                let is_needless = self.changed().until(|| !self.wants_sole() || !is_shared());
+                first(is_needless, self.manager.reach_quorums()).await;
                 self.manager.insist(Petition::Refresh).await;
                 self.keeps_sharing.set(false);
             }
@@ -449,8 +471,16 @@ impl State {
 
     /// Ends when a manager wants the volume shared, and still runs. The demand may be old news to a
     /// process that was paused, and the guest waits from here until a manager has recorded the commit.
+    /// Without quorums of the servers that would never happen, so the newcomer waits instead.
     async fn sharing_is_due(&self) {
-        self.changed().until(|| !self.wants_sole()).await;
+        loop {
+            self.changed().until(|| !self.wants_sole()).await;
+            let has_left = self.changed().until(|| self.wants_sole());
+            first(has_left, self.manager.reach_quorums()).await;
+            if !self.wants_sole() {
+                break;
+            }
+        }
         if !mutant!(shares_without_manager) {
             self.manager.insist(Petition::Refresh).await;
         }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use stonework_log::SharedLog;
 use stonework_map::{
-    Claim, Declined, Generation, Group, Incarnation, Mode, Petition, PinId, PublicKey, User,
+    Claim, Declined, Generation, Group, Incarnation, Mode, Petition, PinId, PublicKey, ServerId,
+    User,
 };
 use stonework_mutant::mutant;
 use stonework_task::{Context, Session, Sleep, first};
@@ -73,6 +74,11 @@ impl Petitioner {
 
     /// Sends a petition once, and says whether a manager has answered.
     pub async fn ask(&self, petition: Petition) -> bool {
+        self.send(petition).await.is_ok()
+    }
+
+    /// Like [`Self::ask`], but tells a manager that cannot answer yet from none.
+    pub async fn send(&self, petition: Petition) -> Result<(), Declined> {
         let petition = match self.snapshot {
             Some(id) if petition == Petition::Refresh => Petition::RefreshSnapshot(id),
             _ => petition,
@@ -82,7 +88,7 @@ impl Petitioner {
             self.is_detached.set(true);
             self.session.changed().notify();
         }
-        verdict.is_ok()
+        verdict
     }
 
     /// Repeats a petition until a manager has answered.
@@ -203,12 +209,50 @@ impl Petitioner {
         }
     }
 
-    async fn reach_group(&self, group: &Group) {
-        let mut round = self.session.round(Priority::Guest);
-        for seat in &group.members {
-            round.send(seat.endpoint.server, Body::Show, Bytes::new());
+    /// Waits until quorums of the log and of each group have answered. A change of logs stops all reads, and cannot
+    /// end without those. The manager takes seconds to miss a server, so its demand is no proof that they run.
+    pub async fn reach_quorums(&self) {
+        mutant!(leaves_without_quorums => return);
+        let session = &self.session;
+        loop {
+            let known = session.credentials();
+            let members = known.volume.log.members.iter().map(|it| it.server);
+            let log = self.reach(members, known.volume.closing_quorum());
+            let shares = (known.groups.iter()).filter(|it| known.volume.share(it.id).is_some());
+            let groups = join_all(shares.map(|it| self.reach_group(it)));
+            let is_outdated = || {
+                session.volume().log != known.volume.log
+                    || session.credentials().groups != known.groups
+            };
+            let outdated = session.changed().until(is_outdated).map(|()| false);
+            if first(join(log, groups).map(|_| true), outdated).await {
+                return;
+            }
         }
-        round.count_done(group.code.quorum()).await;
+    }
+
+    async fn reach_group(&self, group: &Group) {
+        let members = group.members.iter().map(|it| it.endpoint.server);
+        self.reach(members, group.code.quorum()).await;
+    }
+
+    async fn reach(&self, servers: impl Iterator<Item = ServerId>, needed: usize) {
+        let mut round = self.session.round(Priority::Guest);
+        for server in servers {
+            round.send(server, Body::Show, Bytes::new());
+        }
+        round.count_done(needed).await;
+    }
+
+    /// The steward's opening fences a shared log, and nobody reads until its close has ended.
+    async fn spare_sharers(&self) {
+        let refresh = async {
+            while self.session.volume().is_shared() {
+                self.session.context().sleep(self.tuning.patience).await;
+                self.ask(Petition::Refresh).await;
+            }
+        };
+        first(refresh, self.reach_quorums()).await;
     }
 
     /// A user that has never had a generation.
@@ -228,6 +272,9 @@ impl Petitioner {
             volume.generation > after || volume.is_deleted
         };
 
+        if user.key == self.session.context().manager_key() {
+            self.spare_sharers().await;
+        }
         let mut backoff = self.backoff();
         while !is_decided() {
             self.ask(petition.clone()).await;

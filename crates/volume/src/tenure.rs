@@ -407,7 +407,7 @@ impl Tenure {
 
     /// Whether a commit that was to leave the log should keep it, since the guest would wait until a
     /// manager is back. The next attempt follows that manager's answer, and does not ask, so a manager
-    /// that is merely slow gets its way.
+    /// that is merely slow gets its way. One that has restarted takes the demand back until it can make records.
     async fn should_stay(&self) -> bool {
         if self.may_have_left.get() || self.has_stayed.take() || mutant!(leaves_without_manager) {
             return false;
@@ -419,7 +419,7 @@ impl Tenure {
             .context()
             .timeout(manager.tuning().patience, answer);
         self.has_stayed.set(answer.await != Some(true));
-        self.has_stayed.get()
+        self.has_stayed.get() || manager.session().credentials().demands.retire.is_none()
     }
 
     /// The session has the record of the commit with this number.

@@ -420,7 +420,14 @@ impl Manager {
     async fn relearn(self: Rc<Self>) {
         while !self.is_ready() {
             let session = Session::new(&self.context, self.credentials());
-            match relearn(&session, self.term, session.volume().log.lost_members).await {
+            match relearn(
+                &session,
+                self.term,
+                session.volume().log.lost_members,
+                false,
+            )
+            .await
+            {
                 Relearned::Record(volume) => self.adopt(volume),
                 Relearned::Proposal(found) if mutant!(trusts_proposal) => {
                     self.adopt(sign(found.volume))

@@ -71,6 +71,7 @@ impl Error {
     pub fn declined(&self) -> Declined {
         match self.refusal() {
             Some(RefusalKind::NotAttached | RefusalKind::Unauthorized) => Declined::Detached,
+            Some(RefusalKind::Unavailable) => Declined::Deferred,
             _ => Declined::Unreachable,
         }
     }

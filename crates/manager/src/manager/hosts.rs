@@ -142,7 +142,9 @@ impl Manager {
                     self.upkeep.review_now(volume);
                 }
                 // A snapshot's reader has no say in the volume.
-                let is_refresh = petition == Petition::Refresh || is_snapshots;
+                // The sender of a `Retire` must hear at once that a manager runs, or it reads past its doubts.
+                let is_refresh =
+                    matches!(petition, Petition::Refresh | Petition::Retire(_)) || is_snapshots;
                 let petition = (!is_refresh).then_some((attachment, petition));
                 (
                     volume,

@@ -96,10 +96,11 @@ impl<'a> Placer<'a> {
         let servers = registry.servers.keys();
         let mut burdens: FxHashMap<_, _> = servers.map(|&it| (it, Burden::default())).collect();
         for (group, volumes) in registry.groups_with_volumes() {
+            let is_in_pool = group.code == code && !liveness.is_lost(registry, group);
             for server in members(group) {
                 let burden = burdens.entry(server).or_default();
                 burden.promised_bytes += volumes.bytes;
-                burden.shards += usize::from(group.code == code);
+                burden.shards += usize::from(is_in_pool);
             }
         }
 
@@ -297,7 +298,9 @@ impl<'a> Placer<'a> {
     }
 
     fn is_eligible(&self, group: &Group) -> bool {
-        group.code == self.code && !self.chosen.contains(&group.id)
+        group.code == self.code
+            && !self.chosen.contains(&group.id)
+            && !self.liveness.is_lost(self.registry, group)
     }
 
     fn is_spread(&self, group: &Group) -> bool {

@@ -309,6 +309,17 @@ impl Registry {
         );
     }
 
+    /// A standby sends no petition that would bring it the records, and a server's removal waits until it has them.
+    pub(super) fn tell_standbys(&mut self, volume: VolumeId) {
+        let standbys = self.attached(volume).filter(|(_, it)| it.is_standby);
+        let nodes = Vec::from_iter(standbys.map(|(_, it)| it.node.clone()));
+        (self.events).extend(
+            nodes
+                .into_iter()
+                .map(|node| Event::AttachmentsChanged { node }),
+        );
+    }
+
     fn forget_attachment(&mut self, attachment: AttachmentId) -> AttachmentEntry {
         let entry = self.state.attachments[&attachment].clone();
         let (name, node) = (

@@ -224,7 +224,9 @@ impl Registry {
 
     /// The volume's log knows of no later record, and will take none from an earlier term.
     pub(crate) fn note_checked(&mut self, id: VolumeId) {
-        self.unchecked.remove(&id);
+        if self.unchecked.remove(&id) && self.volumes[&id].is_retiring() {
+            self.tell_attached(id);
+        }
         if self.volumes[&id].needs_relearning {
             self.want(id).needs_relearning = false;
             self.relearn_takeover(id);

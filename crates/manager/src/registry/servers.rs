@@ -139,6 +139,8 @@ impl Registry {
 
     pub(crate) fn give_up_server(&mut self, id: ServerId) {
         self.state.servers.edit(&id).is_given_up = true;
+        let volumes = self.logs_on(id).volumes.clone();
+        (self.events).extend(volumes.into_iter().map(Event::RecordWanted));
     }
 
     pub(crate) fn set_address(&mut self, id: ServerId, address: &str) {

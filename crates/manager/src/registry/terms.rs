@@ -56,11 +56,24 @@ impl Registry {
             meta.last_server = meta.last_group;
             self.leave_trace("the manager's last term");
         }
+        let strict = self
+            .strict_terms
+            .get(&())
+            .filter(|it| it.1 == self.meta.term);
+        let first = strict.map_or(term, |it| it.0);
+        self.state.strict_terms.insert((), (first, term));
         self.state.meta.term = term;
         self.unchecked.clone_from(&self.kept_volumes);
         self.inherited_epochs.clone_from(&self.kept_volumes);
         self.agreeing_servers.clear();
         self.strays.retain(|_, it| it.is_deleted);
+    }
+
+    /// Whether an earlier release may have signed the volume's next record. It has not if this one has made
+    /// the log, or has checked it since.
+    pub(crate) fn may_have_legacy_successor(&self, id: VolumeId) -> bool {
+        let latest = self.volume(id).log.term().max(self.meta.checked_term);
+        self.strict_terms.get(&()).is_none_or(|it| latest < it.0)
     }
 
     /// Whether the volume may have been made before the last term that has checked every log.

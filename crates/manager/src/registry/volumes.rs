@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{
-    Credentials, DeletedVolumes, Demands, Endpoint, GroupId, Limits, LostMembers, Proposal,
+    Credentials, DeletedVolumes, Demands, Endpoint, GroupId, Limits, LogId, LostMembers, Proposal,
     ServerId, Signed, Volume, VolumeId,
 };
 
@@ -80,12 +80,18 @@ impl Registry {
             demands: Demands {
                 claim: Default::default(),
                 clean: self.is_cleaning_wanted(id),
-                retire: entry.retiring_log.filter(|_| entry.is_retiring()),
+                retire: self.log_to_leave(id),
                 pins: entry.demanded_pins().collect(),
                 mode: self.stewards_mode(id),
             },
             grant: None,
         }
+    }
+
+    /// A holder stops reading when it asks for a new log, so it is not told to while no record can be made.
+    fn log_to_leave(&self, id: VolumeId) -> Option<LogId> {
+        let entry = &self.state.volumes[&id];
+        (entry.retiring_log).filter(|_| entry.is_retiring() && !self.unchecked.contains(&id))
     }
 
     /// The endpoints that the records of the volume's groups lack. The planner brings those up to date only
@@ -113,7 +119,8 @@ impl Registry {
             volume.generation,
             volume.size_bytes,
             volume.limits,
-            (entry.retiring_log, self.is_cleaning_wanted(id)),
+            (entry.retiring_log, self.log_to_leave(id)),
+            self.is_cleaning_wanted(id),
             volume.is_flattening(),
             self.mode(id),
             volume.grants.epoch,
@@ -307,6 +314,8 @@ impl Registry {
         );
         if old_news != Some(self.news(id)) {
             self.tell_attached(id);
+        } else {
+            self.tell_standbys(id);
         }
     }
 

@@ -35,7 +35,8 @@ pub enum StewardCommand {
     /// volume's log. The number is that of the members that the end of a close needs.
     Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
-    Relearn(Credentials, Term, LostMembers),
+    /// The rest are the arguments of [`ledger::relearn`].
+    Relearn(Credentials, Term, LostMembers, bool),
     /// Have the groups of a new volume store these records.
     Introduce(Credentials),
     /// Open the volume, close its log and release it.
@@ -112,9 +113,9 @@ impl Steward {
                 );
                 self.rounds.insert(id, self.spawn(driver, work));
             }
-            StewardCommand::Relearn(credentials, term, lost) => {
+            StewardCommand::Relearn(credentials, term, lost, legacy) => {
                 let id = credentials.volume.id;
-                let work = relearn(Session::new(context, credentials), term, lost);
+                let work = relearn(Session::new(context, credentials), term, lost, legacy);
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Introduce(credentials) => {
@@ -189,8 +190,8 @@ impl Steward {
     }
 }
 
-async fn relearn(session: Session, term: Term, lost: LostMembers) -> StewardReport {
-    let found = ledger::relearn(&session, term, lost).await;
+async fn relearn(session: Session, term: Term, lost: LostMembers, legacy: bool) -> StewardReport {
+    let found = ledger::relearn(&session, term, lost, legacy).await;
     let (volume, revision) = (session.volume().id, session.volume().revision);
     StewardReport::Relearned {
         volume,

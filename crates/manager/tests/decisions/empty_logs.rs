@@ -1,5 +1,9 @@
 //! A log that can have no entries keeps nobody from a volume beside 2f dead servers.
 
+use std::time::Duration;
+
+use stonework_manager::Provenance;
+
 use crate::world::*;
 
 /// The steward has begun to count what the deletion of a snapshot frees, and two servers die.
@@ -14,11 +18,12 @@ fn interrupt_the_steward(has_reader: bool) -> World {
     }
     world.wait_ok();
 
-    (0..2).for_each(|index| world.servers[index].is_deaf = true);
+    (0..2).for_each(|index| world.servers[index].disk_delay = SECOND);
     let deletion = world.stamped(delete_snapshot("v@a", false));
     world.post("manager", deletion);
     world.run_until(|world| world.record("v").user.is_some());
     (0..2).for_each(|index| world.kill(index));
+    assert_eq!(world.record("v").log.is_fenced, has_reader);
     world
 }
 
@@ -28,7 +33,7 @@ fn check(world: &mut World) {
 
 fn heal(world: &mut World) {
     for index in 0..2 {
-        world.servers[index].is_deaf = false;
+        world.servers[index].disk_delay = Duration::ZERO;
         world.start(index);
     }
     world.run_until(|world| !world.record("v").is_overcounted());
@@ -56,4 +61,57 @@ fn a_holder_gets_a_volume_back_from_a_steward_that_cannot_commit() {
         check(&mut world);
         heal(&mut world);
     }
+}
+
+#[test]
+fn a_detached_volume_is_read_after_a_power_cut_that_two_servers_do_not_survive() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    for _ in 0..2 {
+        (2..6).for_each(|index| world.restart(index));
+        world.restart_manager();
+        world.open_reader(B, "v");
+        check(&mut world);
+        world.detach("v");
+    }
+}
+
+/// Such a release may have signed the next record when only those two and a liar had stored it.
+#[test]
+fn a_log_of_an_earlier_release_is_checked_once_by_a_whole_quorum() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    let (copy, revision) = (world.manager.copy(), world.record("v").revision);
+    world.start_manager_on(
+        copy.of_earlier_release(key("manager").public()),
+        Provenance::Snapshot,
+    );
+    world.open_reader(B, "v");
+    world.run(10 * SECOND);
+    assert_eq!(world.record("v").revision, revision);
+
+    world.start(0);
+    check(&mut world);
+    world.kill(0);
+    world.restart_manager();
+    world.detach("v");
+    world.run_until(|world| !world.record("v").grants.fenced.is_empty());
+}
+
+#[test]
+fn a_holder_reads_on_when_two_dead_members_are_replaced_after_a_managers_start() {
+    let mut world = World::with_volume(6);
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    world.restart_manager();
+    (6..8).for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(3 * GRACE);
+    crate::clones::check(&mut world, A, "v", &[1]);
+
+    world.start(0);
+    world.run_until(|world| !world.log_of("v").contains(&1));
 }

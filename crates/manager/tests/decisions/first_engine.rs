@@ -50,6 +50,7 @@ fn a_host_reads_without_the_manager_though_no_member_of_its_record_is_left() {
     world.fill(A, "v", 4, 2).unwrap();
     world.snap("v@s");
     let pin = world.open_snapshot(B, "v@s");
+    world.run(5 * SECOND);
     world.hosts[B].is_cut_off = true;
 
     (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));

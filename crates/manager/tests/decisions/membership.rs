@@ -451,3 +451,39 @@ fn a_restore_does_not_bring_back_a_volume_whose_group_was_narrowed() {
     assert_eq!(world.status().volumes, 2);
     check_data(&mut world);
 }
+
+#[test]
+fn new_volumes_work_after_three_lost_servers_were_replaced() {
+    let names = ["a", "b", "c", "d"];
+    let delete_all = |world: &mut World| {
+        for name in names.map(String::from) {
+            let force = false;
+            (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+        }
+    };
+    for lost in [3, 4] {
+        let mut world = World::new(6);
+        for name in names {
+            world.create(name, 2048 * MIB).unwrap();
+        }
+        // With only two members left, a deletion would take a salvage.
+        if lost == 4 {
+            delete_all(&mut world);
+        }
+        world.wait_ok();
+        (0..lost).for_each(|index| world.kill(index));
+        (6..6 + lost).for_each(|index| world.add_server(&format!("rack-{index}")));
+        world.run(10 * SECOND);
+        (0..lost).for_each(|index| drop(world.admin(remove(index, true)).unwrap()));
+
+        world.create_on(A, "new", 2048 * MIB);
+        world.fill(A, "new", 8, 1).unwrap();
+        world.commit(A, "new");
+
+        if lost == 3 {
+            delete_all(&mut world);
+        }
+        world.run_until(|world| world.server_views().len() == 6);
+        world.wait_ok();
+    }
+}

@@ -1277,9 +1277,7 @@ impl World {
                 .holders
                 .values()
                 .map(|(id, it)| (*id, it.credentials()));
-            let shared = host
-                .handles
-                .values()
+            let shared = (host.handles.values().chain(host.readers.values()))
                 .map(|(id, it)| (*id, it.credentials()));
             let serving = held.chain(shared).map(|(attachment, credentials)| Serving {
                 attachment,

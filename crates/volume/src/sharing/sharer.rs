@@ -14,7 +14,7 @@ use futures::lock::Mutex;
 use stonework_index::Stamp;
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{SharedLog, Wariness};
-use stonework_map::{BLOCK_BYTES, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_map::{BLOCK_BYTES, Declined, Mode, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, first};
 use stonework_wire::{Ask, Sectors};
@@ -64,6 +64,8 @@ pub struct Sharer {
     committer: Committer,
     key: Arc<NodeKey>,
     log: RefCell<Option<SharedLog>>,
+    /// The logs that were made after this revision have no other writer.
+    pub alone_after: Cell<Option<u64>>,
     /// The changes that have begun in a log, and of which it is not yet known whether they count.
     unsettled: Cell<usize>,
     /// The blocks that this client has trimmed in the log, and what is notified of more.
@@ -113,6 +115,7 @@ impl Sharer {
             committer: Committer::new(manager, resources),
             key,
             log: RefCell::new(None),
+            alone_after: Cell::new(None),
             unsettled: Cell::new(0),
             trimmed_blocks: Cell::new(0),
             trimmed: Signal::default(),
@@ -168,8 +171,10 @@ impl Sharer {
             first(self.changed().until(is_usable), ask).await;
 
             let log = SharedLog::new(self.session());
-            if let Some(last) = self.log.replace(Some(log.clone())) {
-                log.follow(&last);
+            let last = self.log.replace(Some(log.clone()));
+            last.as_ref().inspect(|last| log.follow(last));
+            if (self.alone_after.get()).is_some_and(|it| log.volume().log.id.0 > it) {
+                log.write_alone(last.as_ref());
             }
             self.trimmed_blocks.set(0);
             self.counters.borrow_mut().shared_logs += 1;
@@ -186,7 +191,8 @@ impl Sharer {
                 }
                 let mut backoff = manager.backoff();
                 loop {
-                    if manager.ask(Petition::Retire(log.volume().log.id)).await {
+                    let verdict = manager.send(Petition::Retire(log.volume().log.id)).await;
+                    if verdict != Err(Declined::Unreachable) {
                         log.note_managers_answer();
                     }
                     backoff.pause().await;

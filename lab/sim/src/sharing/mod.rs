@@ -374,14 +374,17 @@ impl World {
 
     fn start_handle(&mut self, attachment: Attachment) -> Option<NodeId> {
         let (credentials, setup) = (self.credentials_of(&attachment.key.public())?, self.setup);
+        let is_exclusive = self.facts.borrow().sharers.is_exclusive;
         Some(self.start_sharer(&attachment, |context| {
             let (resources, key) = (
                 Resources::new(context, setup.memory_bytes),
                 attachment.key.clone(),
             );
-            Sharer::Correct(
-                Handle::start(&resources, setup.tuning, key, attachment.role, credentials).into(),
-            )
+            let handle = Handle::start(&resources, setup.tuning, key, attachment.role, credentials);
+            if is_exclusive {
+                handle.set_exclusive();
+            }
+            Sharer::Correct(handle.into())
         }))
     }
 

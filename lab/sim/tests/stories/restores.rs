@@ -63,6 +63,21 @@ fn a_restored_manager_does_not_make_do_with_four_answers() {
 }
 
 #[test]
+fn two_sets_of_four_decide_the_next_record_of_a_detached_volume() {
+    for (stored, unheard) in [(3, 1..3), (4, 1..4)] {
+        Story::tell(|story| {
+            story.takeover();
+            story.step(Action::Release);
+            story.step(Action::Backup);
+            story.corrupt(0, Lie::Deny);
+            story.delay(Site::Propose, stored..6, |story| story.step(Action::Grow));
+            restore_without(story, unheard.clone());
+            story.step(Action::Takeover);
+        });
+    }
+}
+
+#[test]
 fn the_old_manager_signs_nothing_once_the_restored_one_has_asked() {
     Story::tell(|story| {
         hold_and_back_up(story);

@@ -1,0 +1,104 @@
+//! Reading a shared log without a quorum, for its only writer.
+//!
+//! A reader asks q members because it does not know what has been written. An exclusive guest knows, and must go on
+//! reading beside 2f dead servers although somebody else has made it share its log. So it remembers its entries, and
+//! needs only k fragments of each, and 2f+1 members to say that the log is open.
+//!
+//! That does not hold for a sector with an entry in flight. Another reader may have returned that entry, and a close
+//! may yet drop it, so neither the new contents nor the old are safe.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use stonework_mutant::mutant;
+use stonework_task::Signal;
+use stonework_wire::{Ask, Named, Priority, Reply};
+
+use crate::decide::Tally;
+use crate::{Reading, SharedLog, Tops};
+
+/// How long an entry's members get once one has said that it is overwritten, and how long a new attempt then waits.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// All the entries of one log.
+#[derive(Default)]
+pub(crate) struct OwnEntries {
+    acknowledged: RefCell<Tops<Named>>,
+    in_flight: RefCell<BTreeSet<Named>>,
+    changed: Signal,
+}
+
+impl OwnEntries {
+    pub fn note_sending(&self, named: Named) {
+        self.in_flight.borrow_mut().insert(named);
+    }
+
+    pub fn note_acknowledgement(&self, named: Named) {
+        self.in_flight.borrow_mut().remove(&named);
+        (self.acknowledged.borrow_mut()).raise(named.sectors.range(), named);
+        self.changed.notify();
+    }
+
+    /// The sectors' entries, as of a moment at which none of them has one in flight.
+    async fn settled(&self, sectors: &Range<u64>) -> BTreeSet<Named> {
+        let overlaps =
+            |it: &Named| it.sectors.start < sectors.end && sectors.start < it.sectors.end;
+        let is_settled =
+            || !self.in_flight.borrow().iter().any(overlaps) || mutant!(reads_past_own_entries);
+        self.changed.until(is_settled).await;
+        let acknowledged = self.acknowledged.borrow();
+        let runs = acknowledged.runs(sectors.clone());
+        runs.map(|(_, named)| *named).collect()
+    }
+}
+
+impl SharedLog {
+    pub(crate) async fn read_own(
+        &self,
+        own: &OwnEntries,
+        sectors: Range<u64>,
+        wants_data: bool,
+    ) -> Reading {
+        loop {
+            let named = own.settled(&sectors).await;
+            let loads = named.into_iter().map(|it| self.load_own(it, wants_data));
+            let ((), entries) = join(self.confirm_open(), join_all(loads)).await;
+            if let Some(entries) = entries.into_iter().collect::<Option<BTreeMap<_, _>>>() {
+                return Reading {
+                    end: sectors.end,
+                    entries,
+                    rounds: 2,
+                };
+            }
+            self.0.session.context().sleep(PATIENCE).await;
+        }
+    }
+
+    /// It is `None` if the entry has been overwritten since.
+    async fn load_own(&self, named: Named, wants_data: bool) -> Option<(Named, Bytes)> {
+        if !wants_data || named.sectors.is_trim {
+            return Some((named, Bytes::new()));
+        }
+        let (inquiry, mut tally) = (self.inquiry(PATIENCE), Tally::new(named.name, false));
+        let decision = inquiry.decide(&mut tally, self.body(Ask::Fetch(named)));
+        Some((named, decision.await.ok()??.payload))
+    }
+
+    async fn confirm_open(&self) {
+        let mut round = self.0.session.round(Priority::Guest);
+        for seat in &self.volume().log.members {
+            round.send(seat.server, self.body(Ask::Time), Bytes::new());
+        }
+        let mut missing = self.code().witnesses() - usize::from(mutant!(few_own_witnesses));
+        while missing > 0 {
+            match round.next().await.result {
+                Ok(Reply::Time(..)) => missing -= 1,
+                _ => round.reject(),
+            }
+        }
+    }
+}
