@@ -6,7 +6,7 @@
 
 **Cause.** [2501](2501-a-repeated-request-describes-another-volume.md) kept the ids of the volume and the attachment with a request's key, but not the snapshot's.
 
-**Fix.** It keeps that too, so the repeat of a creation or a deletion gets `conflict`.
+**Fix.** It keeps that too, so the repeat gets `conflict`. A repeated deletion still succeeds, and leaves the later snapshot alone, as a volume's does.
 
 **Cost.** Eight bytes for each such key. Keys that an earlier release has stored lack the id.
 

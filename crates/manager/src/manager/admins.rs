@@ -79,11 +79,7 @@ impl Manager {
         if !has_applied && !targets.is_empty() {
             // After a deletion, the name means nothing.
             let after = idempotency::ids(&self.registry, &request);
-            let ids = if after.len() < before.len() {
-                before
-            } else {
-                after
-            };
+            let ids = if after.is_empty() { before } else { after };
             targets.extend(ids.into_iter().map(Target::Id));
             self.registry.note_applied(number, stamp.key, targets);
         }

@@ -198,7 +198,7 @@ pub(crate) fn check_not_overtaken(
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 
-/// What the request's names mean now: the id of its volume, and after that the id of its attachment or snapshot.
+/// What the request's names mean now: the id of its volume, and after that the id of the attachment or snapshot that it makes.
 pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
     let volume = match subject(request) {
         Some(Subject::Volume(name) | Subject::DeletedVolume(name) | Subject::Snapshots(name)) => {
@@ -213,7 +213,7 @@ pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
     {
         ids.push(attachment.0);
     }
-    if let AdminRequest::CreateSnapshot(name) | AdminRequest::DeleteSnapshot { name, .. } = request
+    if let AdminRequest::CreateSnapshot(name) = request
         && let Some(pin) = volume.and_then(|it| registry.snapshot_named(it, &name.snapshot))
     {
         ids.push(pin.0);

@@ -41,17 +41,15 @@ fn a_repeat_does_not_describe_the_next_volume_of_its_name() {
 #[test]
 fn a_repeat_does_not_describe_the_next_snapshot_of_its_name() {
     let mut world = World::with_volume(6);
-    let repeats = [create_snapshot("v@s"), delete_snapshot("v@s", false)].map(|request| {
-        let once = world.stamped(request);
-        world.call("manager", once.clone()).unwrap();
-        world.call("manager", once.clone()).unwrap();
-        once
-    });
+    let once = world.stamped(create_snapshot("v@s"));
+    world.call("manager", once.clone()).unwrap();
+    world.await_snapshots("v");
+    world.call("manager", once.clone()).unwrap();
 
-    world.admin(create_snapshot("v@s")).unwrap();
-    for once in repeats {
-        assert_eq!(world.call("manager", once), Err(RefusalKind::Overtaken));
-    }
+    world.admin(delete_snapshot("v@s", false)).unwrap();
+    world.await_snapshots("v");
+    world.snap("v@s");
+    assert_eq!(world.call("manager", once), Err(RefusalKind::Overtaken));
 }
 
 #[test]
