@@ -12,7 +12,7 @@
 
 **Fix.**
 
-- A read that has waited 50 ms is hedged only if m other servers are clearly prompter, by their oldest unanswered read and their last two answers. Meanwhile it is not begun afresh. The patience by which servers are judged may reach 60 s.
+- A read that has waited 50 ms is hedged only if m other servers are clearly prompter, by their oldest unanswered read and their last two answers within a minute. Meanwhile it is not begun afresh. The patience by which servers are judged may reach 60 s.
 - A request is sent again only if a later one has been answered, or if it is the latest. The server drops the copy of a request in progress.
 - A server sends a sign of life on a link whose requests take long. It is a response with the id 0, which every client ignores, so the protocol keeps its version.
 

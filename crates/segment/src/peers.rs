@@ -162,22 +162,25 @@ struct Peer {
 struct RoundTrip {
     mean_ns: u64,
     deviation_ns: u64,
-    /// The last two samples.
+    /// The last two samples, and when the later one was taken.
     latest: [Duration; 2],
+    sampled_at: Time,
 }
 
 impl RoundTrip {
-    fn with(earlier: Option<Self>, sample: Duration) -> Self {
+    fn with(earlier: Option<Self>, sample: Duration, now: Time) -> Self {
         let sample_ns = sample.min(MAX_PATIENCE).as_nanos() as u64;
         let first = Self {
             mean_ns: sample_ns,
             deviation_ns: sample_ns / 2,
             latest: [sample; 2],
+            sampled_at: now,
         };
         earlier.map_or(first, |earlier| Self {
             mean_ns: (15 * earlier.mean_ns + sample_ns) / 16,
             deviation_ns: (15 * earlier.deviation_ns + sample_ns.abs_diff(earlier.mean_ns)) / 16,
             latest: [earlier.latest[1], sample],
+            sampled_at: now,
         })
     }
 
@@ -264,6 +267,7 @@ impl Peers {
     pub(crate) fn is_prompter(&self, server: ServerId, class: Class, silence: Duration) -> bool {
         let state = self.state.borrow();
         let round_trip = (state.servers.get(&server)).and_then(|it| it.round_trips[class as usize]);
+        let round_trip = round_trip.filter(|it| self.context.now() < it.sampled_at + MAX_PATIENCE);
         let lately = round_trip.map_or(Duration::ZERO, |it| it.latest[0].min(it.latest[1]));
         limit(lately.max(self.context.longest_read(server, class.priority()))) < silence
     }
@@ -292,7 +296,11 @@ impl Peers {
         let (state, class) = (&mut *self.state.borrow_mut(), class as usize);
         let (patience, elapsed) = (&mut state.patience[class], self.context.now() - sent);
         let peer = state.servers.entry(server).or_default();
-        peer.round_trips[class] = Some(RoundTrip::with(peer.round_trips[class], elapsed));
+        peer.round_trips[class] = Some(RoundTrip::with(
+            peer.round_trips[class],
+            elapsed,
+            sent + elapsed,
+        ));
         peer.count(elapsed > patience.duration);
         peer.refusals = peer.refusals.saturating_sub(1);
         if elapsed <= patience.duration {

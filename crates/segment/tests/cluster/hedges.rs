@@ -165,6 +165,22 @@ fn a_lone_reader_soon_stops_hedging_if_other_hosts_keep_every_queue_long() {
 }
 
 #[test]
+fn long_queues_of_the_past_do_not_keep_a_read_from_going_round_a_silent_server() {
+    let (mut cluster, lines) = warm(Code::default());
+    for server in &mut cluster.servers {
+        server.delay = Box::new(|_, _| Duration::from_secs(4));
+    }
+    load_at_depth(&mut cluster, &lines, 400, 100);
+    (cluster.servers.iter_mut()).for_each(|it| it.delay = Box::new(|_, _| ROUND_TRIP));
+    cluster.wait(Duration::from_secs(600));
+
+    cluster.holder(&lines[0], 0).fault = Some(Fault::Silent);
+    let start = cluster.now();
+    cluster.read(lines[0], &[0]).unwrap();
+    assert!(cluster.now() - start < Duration::from_secs(2));
+}
+
+#[test]
 fn a_late_server_is_accused_and_is_asked_again_once_it_is_well() {
     for (delay_ms, misbehaviour) in [(20, Misbehaviour::Slow), (100_000, Misbehaviour::Silent)] {
         let (mut cluster, lines) = warm(Code::default());
