@@ -8,7 +8,9 @@
 The closers also sent copies of the requests that waited at the disks, which made each attempt slower ([2521](2521-busy-guests-reads-starve.md)).
 
 **Fix.** The steward reports its progress: an entry decided, a block merged or a segment stored. Its two limits, the turn and the restart, count from the last such report.
-If its work is interrupted all the same, the holder's clocks start anew, and every closer's limits double until the next commit, up to 32 times.
+If it stalls all the same, the holder's clocks start anew, and every closer's limits double until the next commit, up to 32 times. Cleaning reports no progress, since it keeps what it has committed and must leave room for closes.
+
+**A wrong guess.** At first any interruption of the steward earned that time. But a liar can have its own log fenced, and then take it from a steward that has deposed nobody, again and again. Now only a stall counts, and the steward has its turn whenever the holder has failed, whether or not it had the volume open.
 
 | option | verdict |
 |---|---|

@@ -12,7 +12,7 @@
 //!
 //! A close that is interrupted begins again from nothing, and on slow disks it can outlast any fixed limit.
 //! So the steward's limits count from its last progress, and all closers' limits double with each of its
-//! attempts that ends without a commit. A holder's word on its own progress counts for nothing, since it may lie.
+//! attempts that stalls. A holder's word on its own progress counts for nothing, since it may lie.
 //!
 //! A review of a whole fleet at once would hold up every petition, and so would the commits that it can call
 //! for. So a tick reviews only some of the volumes, in turn, and as many of those that are *awaited*: somebody
@@ -116,8 +116,8 @@ struct Watch {
     owed_pin: Option<(PinId, Instant)>,
     /// Its closer needs more room than any but the steward gets.
     needs_steward: bool,
-    /// How often the steward's work has been interrupted since the last commit.
-    interruptions: u32,
+    /// How often the steward's work has stalled and been given up since the last commit.
+    stalls: u32,
     /// Since when a member has said that the holder stores more than its quota.
     littered_since: Option<Instant>,
     retired_at: Option<Instant>,
@@ -132,12 +132,12 @@ struct Watch {
 impl Watch {
     /// By what the closers' limits are multiplied.
     fn stretch(&self) -> u32 {
-        1 << self.interruptions.min(MAX_DOUBLINGS)
+        1 << self.stalls.min(MAX_DOUBLINGS)
     }
 
     /// The holder's time starts anew, should it get the volume back from a steward that is stuck.
-    fn note_interruption(&mut self) {
-        self.interruptions = self.interruptions.saturating_add(1);
+    fn note_stall(&mut self) {
+        self.stalls = self.stalls.saturating_add(1);
         (self.owing_since, self.debt, self.owed_pin) = (None, None, None);
     }
 }
@@ -147,7 +147,15 @@ struct Settling {
     after: Generation,
     progressed_at: Instant,
     stretch: u32,
-    has_deposed_a_holder: bool,
+    has_committed: bool,
+    /// Whether the holder has failed to do what the steward now does.
+    is_for_holder: bool,
+}
+
+impl Settling {
+    fn has_stalled(&self, limit: Duration, now: Instant) -> bool {
+        now >= self.progressed_at + self.stretch * limit
+    }
 }
 
 pub(crate) struct Upkeep {
@@ -241,10 +249,11 @@ impl Upkeep {
             watch.written_at = None;
             watch.needs_steward = false;
         }
-        if old.view.commit != new.view.commit
-            && let Some(watch) = self.watches.get_mut(&new.id)
-        {
-            watch.interruptions = 0;
+        if old.view.commit != new.view.commit {
+            self.watches.entry(new.id).and_modify(|it| it.stalls = 0);
+            if let Some(settling) = self.settling.get_mut(&new.id) {
+                settling.has_committed = true;
+            }
         }
         if new.user.is_none() {
             self.due.insert(new.id);
@@ -288,19 +297,20 @@ impl Upkeep {
     }
 
     /// The steward has ended the work that began after this generation.
-    pub(crate) fn handle_settled(
-        &mut self,
-        registry: &Registry,
-        volume: VolumeId,
-        after: Generation,
-    ) {
+    pub(crate) fn handle_settled(&mut self, volume: VolumeId, after: Generation, now: Instant) {
         if self.is_settling(volume, after) {
-            self.settling.remove(&volume);
-            if registry.volume(volume).log.is_fenced {
-                self.watch(volume).note_interruption();
-            }
+            self.end_settling(volume, now);
             // Others may be waiting for its place.
             self.is_review_due |= self.settling.len() + 1 == MAX_CLOSES;
+        }
+    }
+
+    /// Only a stall earns the closers more time. A liar can interrupt a steward that has not stalled.
+    fn end_settling(&mut self, id: VolumeId, now: Instant) {
+        if (self.settling.remove(&id))
+            .is_some_and(|it| !it.has_committed && it.has_stalled(STEWARDS_TURN, now))
+        {
+            self.watch(id).note_stall();
         }
     }
 
@@ -319,9 +329,7 @@ impl Upkeep {
     /// A deaf holder that opened the volume again at once could put its commit off for ever.
     pub(crate) fn is_reserved_for_steward(&self, volume: &Volume, now: Instant) -> bool {
         let settling = self.settling.get(&volume.id).filter(|_| !volume.is_idle());
-        settling.is_some_and(|it| {
-            it.has_deposed_a_holder && now < it.progressed_at + it.stretch * STEWARDS_TURN
-        })
+        settling.is_some_and(|it| it.is_for_holder && !it.has_stalled(STEWARDS_TURN, now))
     }
 
     pub(crate) fn review(
@@ -470,13 +478,10 @@ impl Upkeep {
         let steward = registry.meta.manager;
         if let Some(settling) = self.settling.get(&id) {
             let is_stewards = volume.generation == settling.after || volume.is_used_by(&steward);
-            if is_stewards && now < settling.progressed_at + settling.stretch * LONGEST_STALL {
+            if is_stewards && !settling.has_stalled(LONGEST_STALL, now) {
                 return;
             }
-            if is_stewards || volume.log.is_fenced {
-                self.watch(id).note_interruption();
-            }
-            self.settling.remove(&id);
+            self.end_settling(id, now);
             commands.push(StewardCommand::StopSettling(id));
         }
         let should_flatten = self.should_flatten(volume, now);
@@ -508,8 +513,7 @@ impl Upkeep {
         if !is_due || !placer.can_be_closed(volume) || self.settling.len() >= MAX_CLOSES {
             return;
         }
-        let has_deposed_a_holder = !is_abandoned && volume.user.is_some();
-        if has_deposed_a_holder {
+        if !is_abandoned && volume.user.is_some() {
             tracing::warn!(
                 volume = registry.volumes[&id].name,
                 "the steward deposes a holder that is silent, or does not commit"
@@ -522,7 +526,8 @@ impl Upkeep {
                 after: volume.generation,
                 progressed_at: now,
                 stretch,
-                has_deposed_a_holder,
+                has_committed: false,
+                is_for_holder: !is_abandoned,
             },
         );
         self.last_settled = id;

@@ -44,7 +44,7 @@ pub struct Findings {
 
 /// The steward's work: opens the volume in the generation after that of these credentials, and closes its
 /// log, or cleans it if it was idle. It leaves the volume idle, or shared if the manager wants that.
-/// It ends early if somebody else gets the volume. `on_progress` is called from time to time while it gets on.
+/// It ends early if somebody else gets the volume. `on_progress` is called from time to time while a close gets on.
 pub async fn settle(
     resources: Resources,
     tuning: Tuning,
@@ -69,7 +69,8 @@ pub async fn settle(
         let refresh = async {
             loop {
                 context.sleep(tuning.patience).await;
-                if manager.session().take_progress() {
+                // Cleaning keeps what it has committed, and must not hold the steward for hours.
+                if manager.session().take_progress() && manager.session().volume().log.is_fenced {
                     on_progress();
                 }
                 manager.ask(Petition::Refresh).await;

@@ -279,7 +279,8 @@ impl Manager {
                 (self.upkeep).handle_progress(volume, after, self.liveness.now())
             }
             StewardReport::Settled { volume, after } => {
-                self.upkeep.handle_settled(&self.registry, volume, after)
+                self.upkeep
+                    .handle_settled(volume, after, self.liveness.now())
             }
             StewardReport::Accusation(accusation) => {
                 self.suspects

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stonework_map::BLOCK_BYTES;
+use stonework_map::{BLOCK_BYTES, Incarnation, Petition};
 use stonework_volume::{Reply, Request};
 
 use crate::world::*;
@@ -107,4 +107,31 @@ fn a_holder_gets_time_for_a_slow_close_that_the_steward_cannot_make() {
     world.admin(create_snapshot("v@a")).unwrap();
     check(&mut world, A, "v");
     world.await_snapshots("v");
+}
+
+#[test]
+fn a_liar_that_keeps_taking_the_volume_from_the_steward_does_not_put_off_a_snapshot() {
+    for seconds_held in [0, 5] {
+        let mut world = World::new(6);
+        world.create_on(A, "v", 1024 * MIB);
+        write_entries(&mut world, A, "v", 100);
+        world.hosts[A].is_paused = true;
+        set_seek(&mut world, 50);
+        world.admin(create_snapshot("v@a")).unwrap();
+
+        let attachment = world.find(A, "v").unwrap().attachment;
+        let end = world.now + 60 * SECOND;
+        while world.record("v").pins.is_empty() {
+            assert!(world.now < end, "the snapshot is still pending");
+            // The liar has its own log fenced, so that the steward deposes nobody.
+            _ = world.petition(A, &attachment, Petition::Share);
+            world.run(2 * SECOND);
+            let (incarnation, after) = (
+                Incarnation(world.record("v").revision as _),
+                world.record("v").generation,
+            );
+            _ = world.petition(A, &attachment, Petition::Open { incarnation, after });
+            world.run(seconds_held * SECOND);
+        }
+    }
 }
