@@ -46,6 +46,7 @@ pub(crate) struct Parts {
     /// The length of the part of a write whose data is on its way, or 0.
     arriving_bytes: u64,
     has_begun: bool,
+    has_ended_a_part: bool,
     /// Whether this is a write of zeros, for which the client sends no data.
     is_zeroing: bool,
     /// What the session is charged for the part in hand.
@@ -66,6 +67,7 @@ impl Parts {
             rest: bytes,
             arriving_bytes: 0,
             has_begun: false,
+            has_ended_a_part: false,
             is_zeroing: false,
             part_weight_bytes: None,
             record: None,
@@ -95,6 +97,10 @@ impl Parts {
 
     pub fn cookie(&self) -> u64 {
         self.cookie
+    }
+
+    pub fn has_ended_a_part(&self) -> bool {
+        self.has_ended_a_part
     }
 
     pub fn has_part_in_hand(&self) -> bool {
@@ -179,7 +185,7 @@ impl Parts {
         record: Option<WriteRecord>,
         nbd: &mut Connection,
     ) -> io::Result<()> {
-        self.part_weight_bytes = None;
+        (self.part_weight_bytes, self.has_ended_a_part) = (None, true);
         match result {
             Ok(Reply::Read { data, .. }) => {
                 if let Some(ticket) = self.ticket.take() {

@@ -4,7 +4,7 @@
 //! acknowledged in any order, and a crash may keep any of those that are not. So every change covers
 //! whole units: a request is widened to them, and is cut only between them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -14,6 +14,7 @@ use stonework_log::Tops;
 use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS, Volume};
 use stonework_segment::part_blocks;
 
+use crate::Progress;
 use crate::edges::{Edge, Edges};
 use crate::extents::{Extent, Extents, Place};
 use crate::request::zeros;
@@ -273,6 +274,17 @@ impl Backlog {
         !self.held.is_empty()
     }
 
+    /// The requests whose pieces wait to fill holes, each once.
+    pub fn held_requests(&self) -> Vec<Progress> {
+        let held = self.held.iter().filter(|(_, holes)| !holes.is_empty());
+        let mut seen = BTreeSet::new();
+        let requests = held.filter_map(|(it, _)| it.ticket.request());
+        requests
+            .filter(|it| seen.insert(it.id()))
+            .cloned()
+            .collect()
+    }
+
     /// Queues the held pieces again.
     pub fn release(&mut self) {
         (self.queue).extend(self.held.drain(..).map(|(waiting, _)| waiting));
@@ -281,9 +293,18 @@ impl Backlog {
     /// Cuts the units with holes out of the held pieces. The rest of each is still written, since a
     /// repeated piece may stand for overwrites that it has replaced.
     pub fn refuse(&mut self) {
+        self.refuse_if(|_| true);
+    }
+
+    /// The same for one request.
+    pub fn withdraw(&mut self, request: &Progress) {
+        self.refuse_if(|ticket| ticket.request().is_some_and(|it| it.id() == request.id()));
+    }
+
+    fn refuse_if(&mut self, is_refused: impl Fn(&Ticket) -> bool) {
         for (waiting, holes) in std::mem::take(&mut self.held) {
-            if holes.is_empty() {
-                self.queue.push_back(waiting);
+            if holes.is_empty() || !is_refused(&waiting.ticket) {
+                self.queue_or_hold(waiting, holes);
                 continue;
             }
 

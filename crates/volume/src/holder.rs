@@ -16,6 +16,7 @@ use crate::backlog::{Piece, Pieces};
 use crate::close::close;
 use crate::commit::Committer;
 use crate::petitioner::Petitioner;
+use crate::request::blocks_of;
 use crate::shared::Shared;
 use crate::tenure::Tenure;
 use crate::ticket::Ticket;
@@ -419,9 +420,13 @@ impl State {
     }
 
     /// What answers a change of these bytes.
-    fn ticket(&self, bytes: Range<u64>, is_trim: bool, responder: Responder) -> Ticket {
+    fn ticket(self: &Rc<Self>, bytes: Range<u64>, is_trim: bool, responder: Responder) -> Ticket {
         let unit_blocks = self.shared.session().volume().unit_blocks();
-        Ticket::new(move |mut refused| {
+        let (state, progress) = (
+            is_trim.then(|| Rc::downgrade(self)),
+            responder.progress.clone(),
+        );
+        Ticket::of_request(progress, move |mut refused| {
             if is_trim && (!refused.may_hold_data || mutant!(refused_trim_succeeds)) {
                 refused.runs.clear();
             }
@@ -438,13 +443,29 @@ impl State {
             };
             let left = refused.runs.into_iter().map(bytes_of_units);
             if outcome.is_err() || !mutant!(notes_only_refusals) {
-                responder.progress.note(bytes, left);
+                responder.progress.note(bytes.clone(), left);
             }
             if refused.is_in_doubt {
                 responder.progress.doubt();
             }
-            responder.respond(outcome);
+            match state
+                .filter(|_| outcome.is_err())
+                .and_then(|it| it.upgrade())
+            {
+                Some(state) => state.end_refused_trim(bytes, responder),
+                None => responder.respond(outcome),
+            }
         })
+    }
+
+    /// Even the entry of a trim needs room. But a trim of holes needs none, since it takes effect when they are read.
+    fn end_refused_trim(self: &Rc<Self>, bytes: Range<u64>, responder: Responder) {
+        self.look(responder, async move |tenure| {
+            match tenure.reader().are_holes(blocks_of(&bytes)).await {
+                true => Ok(Reply::Done),
+                false => Err(Error::Full),
+            }
+        });
     }
 
     fn queue(&self, pieces: Pieces, new_blocks: u64, ticket: Ticket) {

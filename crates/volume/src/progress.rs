@@ -30,6 +30,11 @@ struct State {
 }
 
 impl Progress {
+    /// The same for all clones, and for no other request.
+    pub(crate) fn id(&self) -> usize {
+        Rc::as_ptr(&self.0).addr()
+    }
+
     /// Notes that an attempt begins, and says whether it is the first.
     pub fn begin_attempt(&self) -> bool {
         self.0.borrow_mut().attempts += 1;

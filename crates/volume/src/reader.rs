@@ -97,6 +97,19 @@ impl Reader<'_> {
         Ok(Place::Memory(Data(items.into()).into_bytes()))
     }
 
+    /// Whether a status would call all these blocks holes.
+    pub async fn are_holes(&self, mut blocks: Range<u64>) -> bool {
+        while !blocks.is_empty() {
+            for extent in self.locate_settled(blocks.clone()).await {
+                if extent.place != Place::Zeros {
+                    return false;
+                }
+                blocks.start = extent.blocks.end;
+            }
+        }
+        true
+    }
+
     /// How many of the blocks count as [holes](Self::holes), as far as is acknowledged.
     pub async fn count_holes(&self, blocks: Range<u64>) -> u64 {
         let holes = self.holes(blocks).await;

@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use stonework_log::FenceCheck;
 use stonework_map::{Afterwards, Mark, Petition};
 use stonework_mutant::mutant;
@@ -218,7 +220,8 @@ impl Tenure {
                 continue;
             }
             self.judge_held_writes(reviewed_at);
-            let woken = first(shared.work.next(), shared.session().changed().next());
+            let news = first(shared.work.next(), shared.session().changed().next());
+            let woken = first(self.withdraw_held_write(), news);
 
             // A write above a commit that leaves the log would be left behind in it.
             let may_begin = self.leaving.get().is_none() || mutant!(writes_during_move);
@@ -266,6 +269,22 @@ impl Tenure {
                 Verdict::Wait => {}
                 Verdict::Full => backlog.refuse(),
             }
+        }
+    }
+
+    /// Ends once a held write has been withdrawn. The next connection waits for that of a client that has gone.
+    async fn withdraw_held_write(&self) {
+        let requests = self.shared.backlog.borrow().held_requests();
+        let mut waits = FuturesUnordered::from_iter(requests.iter().map(async |request| {
+            _ = request.unless_withdrawn(pending::<()>()).await;
+            request
+        }));
+        match waits.next().await {
+            Some(request) => self.shared.backlog.borrow_mut().withdraw(request),
+            None => return pending().await,
+        }
+        while let Some(Some(request)) = waits.next().now_or_never() {
+            self.shared.backlog.borrow_mut().withdraw(request);
         }
     }
 

@@ -4,6 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
+use crate::Progress;
+
 /// The blocks that were left as they are for lack of room.
 #[derive(Default)]
 pub struct Refused {
@@ -17,6 +19,7 @@ pub struct Refused {
 struct Shares {
     unfinished: Cell<usize>,
     refused: RefCell<Refused>,
+    request: Option<Progress>,
     on_done: Box<dyn FnOnce(Refused)>,
 }
 
@@ -29,10 +32,20 @@ pub struct Ticket {
 impl Ticket {
     /// The first share, which covers any block. `on_done` is called when it and all others have finished.
     pub fn new(on_done: impl FnOnce(Refused) + 'static) -> Self {
+        Self::first(None, Box::new(on_done))
+    }
+
+    /// The same, for a request that can be withdrawn.
+    pub fn of_request(request: Progress, on_done: impl FnOnce(Refused) + 'static) -> Self {
+        Self::first(Some(request), Box::new(on_done))
+    }
+
+    fn first(request: Option<Progress>, on_done: Box<dyn FnOnce(Refused)>) -> Self {
         let shares = Rc::new(Shares {
+            request,
             unfinished: Cell::new(1),
             refused: RefCell::default(),
-            on_done: Box::new(on_done),
+            on_done,
         });
         let blocks = 0..u64::MAX;
         Self { shares, blocks }
@@ -43,6 +56,10 @@ impl Ticket {
         self.shares.unfinished.update(|count| count + 1);
         let shares = self.shares.clone();
         Self { shares, blocks }
+    }
+
+    pub fn request(&self) -> Option<&Progress> {
+        self.shares.request.as_ref()
     }
 
     pub fn blocks(&self) -> Range<u64> {

@@ -168,6 +168,23 @@ fn a_sharer_whose_write_cannot_wait_is_hung_up_on_and_its_copy_is_refused_if_it_
 }
 
 #[test]
+fn the_copy_of_a_write_in_parts_is_refused_only_if_a_part_had_been_made() {
+    for made_parts in [0, 1] {
+        let gateway = gateway(Path::Direct);
+        Account::new(gateway.budget.clone()).adjust(0, 48 << 20);
+        let send = |guest: &mut Guest| guest.request(CMD_WRITE, 0, 8192, &[7; 8192]);
+        let mut guest = gateway.connect();
+        let mut part = send(&mut guest);
+        for _ in 0..made_parts {
+            part = guest.finish(part, Ok(Reply::Done));
+        }
+        guest.finish(part, Err(Error::Full));
+        guest.assert_hung_up_on();
+        assert_eq!(send(&mut gateway.connect()).is_empty(), made_parts > 0);
+    }
+}
+
+#[test]
 fn a_write_that_waited_for_room_at_a_clean_stop_is_made_later_unless_it_had_begun() {
     for done_bytes in [0, 512] {
         let gateway = gateway(Path::Proxied);

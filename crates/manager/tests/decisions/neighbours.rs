@@ -182,9 +182,8 @@ fn world_with_a_queued_write(progress: Progress) -> (World, Task<Result<Reply, E
     (world, new_blocks)
 }
 
-/// An open bug. A gateway withdraws the writes of a client that has gone, since the next one waits for them.
+/// A gateway withdraws the writes of a client that has gone, since the next one waits for them.
 #[test]
-#[should_panic(expected = "the write still waits")]
 fn a_write_that_was_queued_when_its_quota_fell_can_be_withdrawn() {
     let progress = Progress::default();
     let (mut world, write) = world_with_a_queued_write(progress.clone());
