@@ -3,14 +3,19 @@
 //! A wanted leaf is asked of the server that holds its column. If that server is avoided, refuses,
 //! lies or is late, the leaf's row is asked of m other columns. A late request stays open, so the
 //! first of the two ways to finish ends the read.
+//!
+//! The second way brings up to n times what the guest has been charged for, so it waits for [`Room`].
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use smallvec::SmallVec;
-use stonework_map::{Group, Line, Misbehaviour, Rows, ServerId, Verified};
+use stonework_map::{BLOCK_BYTES, Group, Line, Misbehaviour, Rows, ServerId, Verified};
 use stonework_seal::{Inconsistent, MAX_WIDTH, Part, Unusable};
-use stonework_task::{Answer, Round, Session, Time, Unavailable};
+use stonework_task::{Answer, Lane, Room, Round, Session, Time, Unavailable, first};
 use stonework_wire::{Body, Refusal, Reply};
 
 use crate::peers::{self, Class, Peers, Standing};
@@ -36,6 +41,8 @@ pub(crate) struct Reader<'a> {
     pub line: &'a Line,
     group: Verified<Group>,
     class: Class,
+    /// Background reads are few, and have none.
+    pub lane: Option<Rc<Lane>>,
 }
 
 impl<'a> Reader<'a> {
@@ -53,6 +60,7 @@ impl<'a> Reader<'a> {
             line,
             group: group.ok_or(Unavailable)?,
             class,
+            lane: None,
         })
     }
 
@@ -161,6 +169,10 @@ pub(crate) struct Gather<'a> {
     /// No hedge is considered before this.
     next_hedge: Time,
     deadline: Time,
+    /// For the leaves that are asked for in order to decode.
+    room: Option<Room>,
+    /// The wait for that room, and the round trips of the requests that need it.
+    deferred: Option<(LocalBoxFuture<'static, Room>, u32)>,
 }
 
 impl<'a> Gather<'a> {
@@ -184,6 +196,8 @@ impl<'a> Gather<'a> {
             rounds: 0,
             next_hedge: now,
             deadline: now + DEADLINE,
+            room: None,
+            deferred: None,
         };
 
         let all = Rows::first(part.rows());
@@ -206,6 +220,9 @@ impl<'a> Gather<'a> {
     pub async fn next(&mut self) -> Result<Served, Unavailable> {
         let context = self.reader.session.context();
         loop {
+            if let Some(served) = self.wait_for_room().await {
+                return Ok(served);
+            }
             let oldest = self
                 .requests
                 .iter()
@@ -232,6 +249,44 @@ impl<'a> Gather<'a> {
                 None => return Err(Unavailable),
             }
         }
+    }
+
+    /// Ends once no request waits for room, or with an answer that comes sooner.
+    async fn wait_for_room(&mut self) -> Option<Served> {
+        while let Some((room, rounds)) = &mut self.deferred {
+            let rounds = *rounds;
+            match first(self.round.next().map(Err), room.map(Ok)).await {
+                Ok(room) => {
+                    (self.room, self.deferred) = (Some(room), None);
+                    self.deadline = self.reader.session.context().now() + DEADLINE;
+                    let earlier = self.requests.len();
+                    self.plan(rounds);
+                    if self.requests.iter().any(|it| it.state == State::Late) {
+                        (self.reader.peers).note_requests(self.requests.len() - earlier, true);
+                    }
+                }
+                Err(answer) => {
+                    if let Some(served) = self.take(answer) {
+                        return Some(served);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether all columns may be asked for the wanted rows. If not, the read waits for room.
+    fn has_room(&mut self, rounds: u32) -> bool {
+        let Some(lane) = self.reader.lane.as_ref().filter(|_| self.room.is_none()) else {
+            return true;
+        };
+        if self.deferred.is_none() {
+            let rows = self.wanted.into_iter().fold(self.wanted_rows, Rows::union);
+            let mut room = lane.take(rows.len() * self.part.shape.code().width() * BLOCK_BYTES);
+            self.room = (&mut room).now_or_never();
+            self.deferred = self.room.is_none().then(|| (room.boxed_local(), rounds));
+        }
+        self.room.is_some()
     }
 
     /// The answer is consistent.
@@ -448,7 +503,7 @@ impl<'a> Gather<'a> {
                 peers.probe(session, source.server, class, self.body(rows));
             }
         }
-        if self.short_rows(&expected, 0).is_empty() {
+        if self.short_rows(&expected, 0).is_empty() || !self.has_room(rounds) {
             return;
         }
 

@@ -9,12 +9,14 @@ mod put;
 mod read;
 mod space;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use stonework_map::{BLOCK_BYTES, Certified, Code, Line, MAX_PART_ROWS, Mark, Shape};
+use stonework_map::{BLOCK_BYTES, Certified, Code, GroupId, Line, MAX_PART_ROWS, Mark, Shape};
 use stonework_seal::PartImage;
-use stonework_task::{Session, Unavailable};
+use stonework_task::{Lane, Session, Unavailable, Window};
 use stonework_wire::Priority;
 
 use gather::Reader;
@@ -40,6 +42,8 @@ pub struct Segments {
     session: Session,
     peers: Peers,
     space: Rc<Space>,
+    answers: Option<Window>,
+    lanes: Rc<RefCell<BTreeMap<GroupId, Rc<Lane>>>>,
 }
 
 impl Segments {
@@ -49,7 +53,15 @@ impl Segments {
             session: session.clone(),
             peers: peers.clone(),
             space: Rc::new(Space::new(session)),
+            answers: None,
+            lanes: Rc::default(),
         }
+    }
+
+    /// Has the guest's reads take room in this window before they decode, in a lane for each group.
+    pub fn within(self, answers: &Window) -> Self {
+        let answers = Some(answers.clone());
+        Self { answers, ..self }
     }
 
     /// The session.
@@ -133,7 +145,12 @@ impl Segments {
         priority: Priority,
     ) -> Result<Blocks, Unavailable> {
         let class = Class::of(priority, blocks.len());
-        let reader = Reader::new(&self.session, &self.peers, line, class)?;
+        let mut reader = Reader::new(&self.session, &self.peers, line, class)?;
+        if let Some(window) = self.answers.as_ref().filter(|_| class != Class::Background) {
+            let mut lanes = self.lanes.borrow_mut();
+            let lane = lanes.entry(line.segment.group);
+            reader.lane = Some(lane.or_insert_with(|| window.lane()).clone());
+        }
         read::blocks(&reader, blocks).await
     }
 

@@ -143,7 +143,8 @@ async fn from_images<T>(
     }
 }
 
-fn block_of(blocks: &Bytes, index: u8) -> Bytes {
+/// A slice would keep all the blocks in memory until the guest has taken its reply.
+fn block_of(blocks: &[u8], index: u8) -> Bytes {
     let start = usize::from(index) * BLOCK_BYTES;
-    blocks.slice(start..start + BLOCK_BYTES)
+    Bytes::copy_from_slice(&blocks[start..start + BLOCK_BYTES])
 }

@@ -19,6 +19,7 @@ mod session;
 mod signal;
 mod timers;
 mod token_bucket;
+mod window;
 
 pub use async_executor::Task;
 pub use context::Context;
@@ -28,6 +29,7 @@ pub use session::Session;
 pub use signal::Signal;
 pub use timers::Sleep;
 pub use token_bucket::TokenBucket;
+pub use window::{Lane, Room, Window};
 
 /// A moment on a monotonic clock, as the time since any fixed origin.
 pub type Time = std::time::Duration;

@@ -32,7 +32,8 @@ pub struct Committer {
 impl Committer {
     /// For the generation of the session's record.
     pub fn new(manager: &Petitioner, resources: &Resources) -> Self {
-        let segments = Segments::new(manager.session(), &resources.peers);
+        let segments =
+            Segments::new(manager.session(), &resources.peers).within(&resources.answers);
         let catalogs = Catalogs::new(manager.session(), &resources.nodes);
         Self {
             manager: manager.clone(),

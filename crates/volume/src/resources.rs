@@ -5,9 +5,13 @@ use std::rc::Rc;
 use stonework_catalog::NodeCache;
 use stonework_index::PageCache;
 use stonework_segment::Peers;
-use stonework_task::Context;
+use stonework_task::{Context, Window};
 
 use crate::budget::Budget;
+
+/// The least and the most room for the answers to reads. A volume can take half of it.
+const MIN_ANSWER_BYTES: usize = 16 << 20;
+const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// What all the volumes of one thread share: caches, and a budget for unpacked writes. Cheap to clone.
 #[derive(Clone)]
@@ -16,6 +20,7 @@ pub struct Resources {
     pub(crate) peers: Peers,
     pub(crate) pages: PageCache,
     pub(crate) nodes: NodeCache,
+    pub(crate) answers: Window,
     pub(crate) budget: Rc<Budget>,
 }
 
@@ -29,6 +34,7 @@ impl Resources {
             peers: Peers::new(context),
             pages: PageCache::new(5 * sixteenth),
             nodes: NodeCache::new(sixteenth),
+            answers: Window::new((memory_bytes / 2).clamp(MIN_ANSWER_BYTES, MAX_ANSWER_BYTES)),
             budget: Budget::new(8 * sixteenth),
         }
     }

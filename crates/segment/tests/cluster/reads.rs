@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_map::*;
 use stonework_seal::{SealedSegment, lies};
+use stonework_wire::Priority;
 
 use crate::fake::{Cluster, Fault, ROUND_TRIP, blocks};
 
@@ -239,4 +240,32 @@ fn a_member_that_withholds_what_it_signed_for_is_named_and_costs_few_second_roun
     cluster.holder(&line, 0).fault = None;
     cluster.wait(Duration::from_secs(1));
     assert_eq!(read(&mut cluster, line, &[0]), (1, 1));
+}
+
+#[test]
+fn reads_that_decode_wait_for_room_and_hold_up_no_other() {
+    let mut cluster = Cluster::new(Code::default());
+    let line = cluster.put(64);
+    let window = stonework_task::Window::new(4 * 6 * BLOCK_BYTES);
+    let segments = cluster.segments.clone().within(&window);
+    let column_of = |block: u16| line.shape.locate(block.into()).unwrap().column;
+    let (stalled, healthy): (Vec<_>, Vec<_>) = (0..64).partition(|&it| column_of(it) == 0);
+    for column in [0, 4, 5] {
+        cluster.holder(&line, column).fault = Some(Fault::Silent);
+    }
+
+    let read = |block| {
+        let (own, context) = (segments.clone(), segments.session().context());
+        context.spawn(async move { own.read(&line, &[block], Priority::Guest).await })
+    };
+    let (before, reads) = (
+        cluster.requests(),
+        Vec::from_iter(stalled.iter().map(|&it| read(it))),
+    );
+    cluster.wait(Duration::from_millis(90));
+    assert!(cluster.requests() - before <= reads.len() + 2 * 5);
+    assert!(cluster.finish(read(healthy[0])).is_ok());
+
+    cluster.holder(&line, 4).fault = None;
+    assert!(reads.into_iter().all(|it| cluster.finish(it).is_ok()));
 }
