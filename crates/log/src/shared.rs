@@ -16,7 +16,7 @@ use stonework_map::{
 };
 use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
-use stonework_task::{Round, Session, Signal, Time};
+use stonework_task::{Lane, Round, Session, Signal, Time, Window};
 use stonework_wire::{
     Ask, Author, Body, EntryHeader, EntryKind, EntryName, Named, Priority, Refusal, Replica, Reply,
     Sectors, Tag,
@@ -48,6 +48,8 @@ pub(crate) struct State {
     pub session: Session,
     /// A record in which the log is open.
     pub volume: Verified<Volume>,
+    /// Where reads take room for their answers.
+    pub reads: Rc<Lane>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
     /// The latest attachment that is known: the client's own, or one of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
@@ -70,11 +72,17 @@ pub struct SharedLog(pub(crate) Rc<State>);
 impl SharedLog {
     /// For the log of the session's record, which is shared.
     pub fn new(session: &Session) -> Self {
+        Self::within(session, &Window::new(usize::MAX))
+    }
+
+    /// The same, for reads that take room in this window.
+    pub fn within(session: &Session, answers: &Window) -> Self {
         assert!(session.volume().is_shared());
         let own = session.credentials().grant.as_ref().map(|it| it.attachment);
         Self(Rc::new(State {
             session: session.clone(),
             volume: session.volume(),
+            reads: answers.lane(),
             unsent_tags: RefCell::default(),
             latest_author: Cell::new(own.unwrap_or_default()),
             doubted_logs: Cell::new(0),

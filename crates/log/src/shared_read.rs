@@ -21,10 +21,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use stonework_map::{AttachmentId, LogCode, LogId, Misbehaviour, Position, ServerId, Volume};
+use stonework_map::{
+    AttachmentId, LogCode, LogId, Misbehaviour, Position, SECTOR_BYTES, ServerId, Volume,
+};
 use stonework_mutant::mutant;
-use stonework_task::first;
-use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply};
+use stonework_task::{Room, first};
+use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply, Sectors};
 
 use crate::decide::{Asker, Counted, Inquiry, Overtaken, Poll, Tally};
 use crate::{SharedLog, replica};
@@ -61,7 +63,6 @@ pub struct Wariness {
 }
 
 /// What a shared log says about the first of some sectors.
-#[derive(Debug)]
 pub struct Reading {
     /// It covers the sectors below this, which are at least [`Ask::MAX_RUNS`] or all.
     pub end: u64,
@@ -72,6 +73,8 @@ pub struct Reading {
     pub entries: BTreeMap<Named, Bytes>,
     /// The round trips that it has taken.
     pub rounds: u32,
+    /// What the entries are charged to.
+    pub room: Room,
 }
 
 impl SharedLog {
@@ -113,8 +116,15 @@ impl SharedLog {
         });
         mutant!(never_wary => let wariness = None);
         let (mut patience, mut restarts) = (FIRST_PATIENCE, 0);
+        let count = sectors.end - sectors.start;
+        let names_bytes = (count as usize).min(Ask::MAX_RUNS) * size_of::<Named>();
+        let mut room_bytes =
+            self.volume().log.members.len() * (names_bytes + Ask::max_enclosed_bytes(count));
         loop {
+            let room = self.0.reads.take(room_bytes).await;
             let attempt = Attempt {
+                room: RefCell::new(room),
+                needed_bytes: Cell::new(0),
                 log: self,
                 inquiry: self.inquiry(patience),
                 patience,
@@ -129,7 +139,11 @@ impl SharedLog {
                     end: attempt.end.get(),
                     entries: attempt.entries.take(),
                     rounds: restarts + rounds,
+                    room: attempt.room.into_inner(),
                 };
+            }
+            if attempt.needed_bytes.get() > room_bytes {
+                room_bytes = 2 * attempt.needed_bytes.get();
             }
             patience = (patience * 2).min(LAST_PATIENCE);
             restarts += 2;
@@ -167,6 +181,9 @@ struct Attempt<'a> {
     /// No quorum has spoken of the sectors from here on.
     end: Cell<u64>,
     entries: RefCell<BTreeMap<Named, Bytes>>,
+    room: RefCell<Room>,
+    /// What the answers so far and the entries that they call for take.
+    needed_bytes: Cell<usize>,
 }
 
 impl Attempt<'_> {
@@ -213,6 +230,7 @@ impl Attempt<'_> {
                 self.entries.borrow_mut().insert(named, Bytes::new());
             }
         }
+        self.make_room(&witnesses, candidates.keys())?;
         let settle = |&candidate| self.settle(candidate, &witnesses, below.is_some());
         let verdicts = try_join_all(candidates.keys().map(settle)).await?;
 
@@ -252,6 +270,8 @@ impl Attempt<'_> {
                     enclosed,
                 }) if end >= least_end
                     && named.len().max(enclosed.len()) <= Ask::MAX_RUNS
+                    && answer.payload.len()
+                        <= Ask::max_enclosed_bytes(sectors.end - sectors.start)
                     && named.iter().chain(&below).is_sorted_by(|a, b| a < b) =>
                 {
                     if end < sectors.end {
@@ -285,6 +305,27 @@ impl Attempt<'_> {
             && !mutant!(needs_enclosure);
         let sectors = sectors.start..sectors.end.min(self.end.get());
         candidates(code, witnesses, sectors, is_signed, believes_names)
+    }
+
+    /// Each sector may be that of another entry, which comes whole, from every member. A read that waited for
+    /// more room while it holds some might wait for ever, so it starts again instead.
+    fn make_room<'a>(
+        &self,
+        witnesses: &[Witness],
+        candidates: impl Iterator<Item = &'a Named>,
+    ) -> Result<(), Overtaken> {
+        let enclosed = witnesses.iter().flat_map(|it| it.enclosed.values());
+        let enclosed_bytes: usize = enclosed.map(|(_, fragments)| fragments.len()).sum();
+        let fetched = candidates.filter(|it| self.wants_data && !it.sectors.is_trim);
+        let sectors =
+            fetched.map(|it| (it.sectors.range().count()).min(Sectors::MAX_WRITTEN as usize));
+        let code = self.inquiry.code();
+        let entry_bytes =
+            sectors.sum::<usize>() * SECTOR_BYTES * (code.width() + code.data()) / code.data();
+
+        (self.needed_bytes).update(|bytes| bytes + enclosed_bytes + entry_bytes);
+        let has_room = self.room.borrow_mut().grow_to(self.needed_bytes.get());
+        has_room.then_some(()).ok_or(Overtaken)
     }
 
     fn is_close_overdue(&self) -> bool {

@@ -16,7 +16,7 @@ use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{SharedLog, Wariness};
 use stonework_map::{BLOCK_BYTES, Declined, Mode, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
-use stonework_task::{Session, Signal, first};
+use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
@@ -63,6 +63,7 @@ pub struct Sharer {
     /// Only reads segments and the index.
     committer: Committer,
     key: Arc<NodeKey>,
+    answers: Window,
     log: RefCell<Option<SharedLog>>,
     /// The logs that were made after this revision have no other writer.
     pub alone_after: Cell<Option<u64>>,
@@ -114,6 +115,7 @@ impl Sharer {
         Self {
             committer: Committer::new(manager, resources),
             key,
+            answers: resources.answers.clone(),
             log: RefCell::new(None),
             alone_after: Cell::new(None),
             unsettled: Cell::new(0),
@@ -170,7 +172,7 @@ impl Sharer {
             };
             first(self.changed().until(is_usable), ask).await;
 
-            let log = SharedLog::new(self.session());
+            let log = SharedLog::within(self.session(), &self.answers);
             let last = self.log.replace(Some(log.clone()));
             last.as_ref().inspect(|last| log.follow(last));
             if (self.alone_after.get()).is_some_and(|it| log.volume().log.id.0 > it) {
@@ -447,6 +449,8 @@ impl Sharer {
         assert_eq!(reading.end, sectors_of(&blocks).end);
 
         let is_unchanged = reading.entries.is_empty();
+        // The commit's servers may be silent, and must then hold up only reads that have entries in hand.
+        let _room = (!is_unchanged).then_some(reading.room);
         let overlay =
             Overlay::new((reading.entries.into_iter()).map(|(named, data)| (named.sectors, data)));
         let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
@@ -482,11 +486,11 @@ impl Sharer {
         wariness: Option<&Wariness>,
     ) -> Extents {
         let committed = locate_committed(&self.committer, blocks.clone());
-        let (reading, mut found) =
-            join(log.read(sectors_of(&blocks), false, wariness), committed).await;
+        let names = (log.read(sectors_of(&blocks), false, wariness)).map(|it| (it.end, it.entries));
+        let ((end, entries), mut found) = join(names, committed).await;
 
-        let end = (blocks.start + found.blocks()).min(reading.end / BLOCK_SECTORS);
-        for (number, named) in (1..).zip(reading.entries.keys()) {
+        let end = (blocks.start + found.blocks()).min(end / BLOCK_SECTORS);
+        for (number, named) in (1..).zip(entries.keys()) {
             let (changed, place) = match named.sectors.is_trim {
                 true => (filled(&named.sectors.range()), Place::Zeros),
                 false => (touched(&named.sectors.range()), Place::Invalid),
