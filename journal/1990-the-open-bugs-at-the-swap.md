@@ -43,8 +43,8 @@ The test is `a_sharer_is_not_refused_the_room_that_another_volume_can_spare`.
 ## A read waits behind a thousand stalled writes on its connection
 
 While too few servers are up for writes, a client that has 1,024 of them in flight gets no answer to a later read on the same connection, since the gateway has stopped taking its requests.
-QEMU sends at most 16. Likewise, beside 4,096 stalled writes of a dead host, a new connection has one write in flight at a time.
-The tests are `lab/reproducers/stalled_group.py deep` and `a_dead_hosts_stalled_writes_do_not_limit_its_successor`.
+QEMU sends at most 16. The read lies behind those writes in one stream, so a higher limit only moves the bug, and to fail them would break P22.
+The test is `lab/reproducers/stalled_group.py deep`.
 
 ## A volume that a lying host has written to the end of its quota may not open while the cluster is full
 
@@ -60,11 +60,6 @@ The tests are `lab/reproducers/connection_flood.py tcp same` and `tcp wide`.
 
 If the flood comes from 256 addresses or more, a node that restarts may wait until the firewall shuts it out. Links that are up go on.
 The test is `hosts_that_flood_from_256_addresses_keep_no_other_host_out`.
-
-## A TCP client that is cut off while its write waits for room loses its connection
-
-That takes ten other clients which in turn wait briefly for that write. No acknowledged write is lost.
-The test is `a_client_with_no_byte_left_outlives_ten_short_waits_in_one_cut`.
 
 ## A restored manager asks for `resume` a second time
 

@@ -14,7 +14,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stalled with `HISTORY_SEEDS=25..26` at 2fc229a3, while they removed a server. That seed now passes, but its cause was not traced. | 2062 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
-| A sharer's waiting write that is served in parts gets EIO for its copy, even if it had changed nothing. | 2442 |
 | A server that restarts during a scrub forgets the damage that it has counted. On a full file system its file `revocations` may never be written. | 2065 |
 | `upgrade` waits for ever for an old volume whose export stalls, and so holds up the rest. | 2348 |
 

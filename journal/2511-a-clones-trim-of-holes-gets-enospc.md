@@ -6,6 +6,8 @@
 
 **Cause.** A clone begins with an index and no quota, and `Space::reserved_parts` exempts only an empty index.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** A trim that has been refused looks its blocks up, and succeeds if all are holes. It takes effect at that lookup, and needs no entry. That also holds once snapshots have taken the reserves.
 
-**Test.** `lab/reproducers/finds/snapshots/a_clones_trim_of_holes_gets_enospc.py`, which is expected to fail.
+**Cost.** Such a trim first waits for the manager's refusal.
+
+**Test.** `lab/reproducers/finds/snapshots/a_clones_trim_of_holes_gets_enospc.py`.

@@ -361,3 +361,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2686](2686-a-repeated-upgrade-skips-a-confirmation.md) | A repeated upgrade does not wait for its copy's name |
 | [2704](2704-a-csi-clone-of-another-source-succeeded.md) | A CSI clone of another source succeeded |
 | [2705](2705-a-claim-with-large-blocks-never-mounted.md) | A claim with large blocks never mounted |
+| [2644](2644-short-waits-used-up-a-connections-keep-alives.md) | Short waits used up a connection's keep-alives |
+| [2645](2645-a-dead-hosts-stalled-writes-limited-its-successor.md) | A dead host's stalled writes limited its successor |
+| [2646](2646-a-write-in-parts-that-had-changed-nothing-got-eio.md) | A write in parts that had changed nothing got EIO |

@@ -156,8 +156,13 @@ impl Account {
         }
     }
 
-    pub fn has_too_many_writes(&self) -> bool {
-        self.writes.load(Ordering::Relaxed) >= MAX_WRITES
+    pub fn writes(&self) -> usize {
+        self.writes.load(Ordering::Relaxed)
+    }
+
+    /// The volume had `earlier_writes` when the connection opened it, which may be a dead host's.
+    pub fn has_too_many_writes(&self, earlier_writes: usize) -> bool {
+        self.writes() >= MAX_WRITES + earlier_writes.min(MAX_WRITES)
     }
 
     /// A connection that had `before` writes in hand now has `after`.

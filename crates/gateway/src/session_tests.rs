@@ -507,7 +507,6 @@ fn a_silent_clients_write_is_unwanted_only_while_another_connection_still_waits(
 
 /// The successor was let in while the host still answered, and overlaps none of its writes.
 #[test]
-#[should_panic(expected = "a dead host's writes leave its successor one at a time")]
 fn a_dead_hosts_stalled_writes_do_not_limit_its_successor() {
     let budget = Budget::new(256 << 20, 32 << 20);
     let gateway = Gateway::with_budget(Path::Direct, budget);
