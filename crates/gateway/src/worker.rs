@@ -72,8 +72,21 @@ struct SessionEntry {
     is_active: bool,
     /// Whether the session is in the count of connections in the worker's handle.
     is_counted: bool,
-    /// Whether its writes have been abandoned, since its client is lost.
-    is_abandoned: bool,
+    /// Whether its writes have been orphaned, since its client is lost.
+    is_orphaned: bool,
+}
+
+impl SessionEntry {
+    fn orphan_writes_if_lost(
+        &mut self,
+        token: Token,
+        requests: &FxHashMap<RequestId, InFlightRequest>,
+    ) {
+        if self.session.has_lost_sharer() && !std::mem::replace(&mut self.is_orphaned, true) {
+            let own = requests.values().filter(|it| it.session == token);
+            own.for_each(|it| it.ticket.progress.orphan());
+        }
+    }
 }
 
 pub(crate) struct Worker {
@@ -173,6 +186,13 @@ impl Worker {
     }
 
     fn turn(&mut self, now: Instant) {
+        // If this process was paused, the servers' answers may be for a sharer that has long been dead.
+        let is_ending =
+            |token| (self.sessions.get(token)).is_some_and(|it| it.session.has_ending_sharer());
+        if self.active.iter().any(is_ending) {
+            self.receive_requests(now);
+        }
+
         // Requests that the servers have answered get their replies first, so that they do not wait
         // while new writes are sealed.
         if !self.active.is_empty() {
@@ -280,10 +300,8 @@ impl Worker {
                 write.done = (ticket.progress.done_bytes(), now);
             }
             let stalled = now - write.done.1.max(write.start.admitted_at);
-            if write.start.started_at + MIN_ROOM_PATIENCE <= now
-                && session.abandons(ticket, stalled)
-            {
-                ticket.progress.abandon();
+            if write.start.started_at + MIN_ROOM_PATIENCE <= now {
+                session.review_stalled(ticket, stalled);
             }
         }
     }
@@ -351,7 +369,7 @@ impl Worker {
             timer: None,
             is_active: false,
             is_counted: true,
-            is_abandoned: false,
+            is_orphaned: false,
         };
         self.sessions.insert(token, entry);
         self.activate(token);
@@ -396,6 +414,7 @@ impl Worker {
                 }
             };
             entry.session.receive(&self.context, now, &mut route);
+            entry.orphan_writes_if_lost(token, &self.in_flight_requests);
         }
 
         // Requests that leave together come back together. If they are most of what the guests have
@@ -417,7 +436,7 @@ impl Worker {
             let attachment = session.attachment();
             let attachment = attachment.expect("a session with requests has a volume");
             if session.has_lost_sharer() {
-                in_flight.ticket.progress.abandon();
+                in_flight.ticket.progress.orphan();
             }
             let request = in_flight.ticket.request.clone();
             let id = (self.network).attempt(attachment, request, in_flight.ticket.progress.clone());
@@ -487,12 +506,7 @@ impl Worker {
             };
             entry.is_active = false;
             entry.session.send(&self.context, now);
-            if entry.session.has_lost_sharer() && !std::mem::replace(&mut entry.is_abandoned, true)
-            {
-                let requests = self.in_flight_requests.values();
-                (requests.filter(|it| it.session == token))
-                    .for_each(|it| it.ticket.progress.abandon());
-            }
+            entry.orphan_writes_if_lost(token, &self.in_flight_requests);
 
             let destination = entry.session.destination();
             let due = entry

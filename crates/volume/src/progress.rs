@@ -26,7 +26,9 @@ struct State {
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
     is_abandoned: bool,
-    abandoned: Signal,
+    is_orphaned: bool,
+    /// Is notified when either of those is set.
+    given_up: Signal,
 }
 
 impl Progress {
@@ -97,7 +99,14 @@ impl Progress {
     pub fn abandon(&self) {
         let mut state = self.0.borrow_mut();
         state.is_abandoned = true;
-        state.abandoned.notify();
+        state.given_up.notify();
+    }
+
+    /// Abandons a request whose client is known to be gone. Not even its entries that are under way are then
+    /// sent for long, so it may have to wait for a close.
+    pub fn orphan(&self) {
+        self.0.borrow_mut().is_orphaned = true;
+        self.abandon();
     }
 
     /// See [`Self::abandon`].
@@ -105,9 +114,13 @@ impl Progress {
         self.0.borrow().is_abandoned
     }
 
-    pub(crate) async fn abandoned(&self) {
-        if !self.is_abandoned() {
-            let next = self.0.borrow().abandoned.next();
+    pub(crate) async fn orphaned(&self) {
+        self.until(|state| state.is_orphaned).await;
+    }
+
+    async fn until(&self, condition: fn(&State) -> bool) {
+        while !condition(&self.0.borrow()) {
+            let next = self.0.borrow().given_up.next();
             next.await;
         }
     }
@@ -128,7 +141,8 @@ impl Progress {
         &self,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> impl Future<Output = Result<T, Error>> {
-        first(self.abandoned().map(|()| Err(Error::Full)), wait)
+        let abandoned = self.until(|state| state.is_abandoned);
+        first(abandoned.map(|()| Err(Error::Full)), wait)
     }
 
     /// Waits for news about room.

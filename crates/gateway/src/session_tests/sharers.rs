@@ -148,9 +148,11 @@ fn a_sharer_is_lost_at_its_hang_up_unless_it_has_said_that_it_is_leaving() {
         guest.turn();
         assert_eq!(guest.session.has_lost_sharer(), !is_leaving);
 
-        let abandons =
-            |seconds| (guest.session).abandons(&write[0].ticket, Duration::from_secs(seconds));
-        assert_eq!([abandons(10), abandons(20)], [!is_leaving, true]);
+        let abandoned = [10, 20].map(|seconds| {
+            (guest.session).review_stalled(&write[0].ticket, Duration::from_secs(seconds));
+            write[0].ticket.progress.is_abandoned()
+        });
+        assert_eq!(abandoned, [!is_leaving, true]);
     }
 }
 

@@ -181,7 +181,7 @@ fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
                 break (write, progress);
             }
         };
-        progress.abandon();
+        progress.orphan();
         world.run(5 * SECOND);
 
         let survivors = world.request(B, "v", request(0..1, 9));

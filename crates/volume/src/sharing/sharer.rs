@@ -39,8 +39,8 @@ const STATUS_BLOCKS: u64 = 1 << 20;
 /// The most entries that one write has in flight.
 const MAX_ENTRIES: u64 = 64;
 
-/// How long an abandoned write's entry is still sent. Most are stored by then, which spares a close.
-const ABANDONED_ENTRY_TIME: Duration = Duration::from_secs(2);
+/// How long an orphaned write's entry is sent, from its start. Most are stored by then, which spares a close.
+const ORPHANED_ENTRY_TIME: Duration = Duration::from_secs(2);
 
 /// A write or a trim, or what is left of one.
 #[derive(Clone)]
@@ -315,12 +315,14 @@ impl Sharer {
             let data = piece.data.clone().unwrap_or_default();
             let append = log.append((&self.key, grant.signed()), time, sectors, &data);
             // A survivor that has seen nothing of the entry may take the same timestamp, and lose the tie.
-            let abandoned = async {
-                progress.abandoned().await;
-                self.session().context().sleep(ABANDONED_ENTRY_TIME).await;
+            let context = self.session().context();
+            let due = context.now() + ORPHANED_ENTRY_TIME;
+            let orphaned = async {
+                progress.orphaned().await;
+                context.sleep_until(due).await;
                 log.ask_for_close();
             };
-            let given_up = first(self.closed(log), abandoned);
+            let given_up = first(self.closed(log), orphaned);
             match first(append.map(|()| true), given_up.map(|()| false)).await {
                 true => Ok(None),
                 false => self.left_by_close(piece, stamp).await,
