@@ -19,6 +19,7 @@ use stonework_task::Signal;
 use stonework_wire::{Ask, Named, Priority, Reply};
 
 use crate::decide::Tally;
+use crate::shared_read::fetched_bytes;
 use crate::{Reading, SharedLog, Tops};
 
 /// How long an entry's members get once one has said that it is overwritten, and how long a new attempt then waits.
@@ -65,6 +66,8 @@ impl SharedLog {
     ) -> Reading {
         loop {
             let named = own.settled(&sectors).await;
+            let bytes = fetched_bytes(self.code(), named.iter().filter(|_| wants_data));
+            let room = self.0.own_reads.take(bytes).await;
             let loads = named.into_iter().map(|it| self.load_own(it, wants_data));
             let ((), entries) = join(self.confirm_open(), join_all(loads)).await;
             if let Some(entries) = entries.into_iter().collect::<Option<BTreeMap<_, _>>>() {
@@ -72,8 +75,10 @@ impl SharedLog {
                     end: sectors.end,
                     entries,
                     rounds: 2,
+                    room,
                 };
             }
+            drop(room);
             self.0.session.context().sleep(PATIENCE).await;
         }
     }

@@ -48,8 +48,9 @@ pub(crate) struct State {
     pub session: Session,
     /// A record in which the log is open.
     pub volume: Verified<Volume>,
-    /// Where reads take room for their answers.
+    /// Where reads take room for their answers. Those of a lone writer's own entries go on while the others stall.
     pub reads: Rc<Lane>,
+    pub own_reads: Rc<Lane>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
     /// The latest attachment that is known: the client's own, or one of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
@@ -83,6 +84,7 @@ impl SharedLog {
             session: session.clone(),
             volume: session.volume(),
             reads: answers.lane(),
+            own_reads: answers.lane(),
             unsent_tags: RefCell::default(),
             latest_author: Cell::new(own.unwrap_or_default()),
             doubted_logs: Cell::new(0),

@@ -316,12 +316,8 @@ impl Attempt<'_> {
     ) -> Result<(), Overtaken> {
         let enclosed = witnesses.iter().flat_map(|it| it.enclosed.values());
         let enclosed_bytes: usize = enclosed.map(|(_, fragments)| fragments.len()).sum();
-        let fetched = candidates.filter(|it| self.wants_data && !it.sectors.is_trim);
-        let sectors =
-            fetched.map(|it| (it.sectors.range().count()).min(Sectors::MAX_WRITTEN as usize));
-        let code = self.inquiry.code();
         let entry_bytes =
-            sectors.sum::<usize>() * SECTOR_BYTES * (code.width() + code.data()) / code.data();
+            fetched_bytes(self.inquiry.code(), candidates.filter(|_| self.wants_data));
 
         (self.needed_bytes).update(|bytes| bytes + enclosed_bytes + entry_bytes);
         let has_room = self.room.borrow_mut().grow_to(self.needed_bytes.get());
@@ -445,6 +441,13 @@ impl Attempt<'_> {
                 .ok()?
         })
     }
+}
+
+/// What these entries take, with every member's fragment.
+pub(crate) fn fetched_bytes<'a>(code: LogCode, entries: impl Iterator<Item = &'a Named>) -> usize {
+    let written = entries.map(|it| it.sectors).filter(|it| !it.is_trim);
+    let sectors = written.map(|it| it.end.saturating_sub(it.start).min(Sectors::MAX_WRITTEN));
+    sectors.sum::<u64>() as usize * SECTOR_BYTES * (code.width() + code.data()) / code.data()
 }
 
 /// The enclosed replicas with their fragments, as far as they are well formed and of the record's log.
