@@ -6,6 +6,6 @@
 
 **Cause.** Bytes that have been given to a link, and frames that have not wholly come, are bounded for each link, but are in no budget.
 
-**Open.** No fix has been tried.
+**Open.** No fix has been tried. Answers now have a budget ([2320](2320-small-reads-beside-a-reader-take-the-gateway-past-its-memory.md)), but bytes on a link cannot be taken back, so a budget for those would have to close the slowest links.
 
 **Test.** None shows it. `lab/reproducers/memory_of_slow_links.py` aims at the gateway's part, but depends on the machine's speed, and has not passed the limit.

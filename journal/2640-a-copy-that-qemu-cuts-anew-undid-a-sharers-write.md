@@ -15,7 +15,7 @@ The ledger's entry keeps that origin in a word that earlier releases ignore, so 
 | Refuse a smaller write only if it has the same data | A guest may change a page between two copies. |
 | Keep the forbidden bytes for later connections | A restarted guest could then not write a sector of them. |
 
-**Cost.** After a refusal and a flush, a guest with `werror=report` gets EIO in more places, until it reads the refused bytes or makes 1,024 other writes.
+**Cost.** After a refusal and a flush, a guest with `werror=report` gets EIO in more places, until it reads the refused bytes or makes 1,024 other writes. Each such error can stand in its turn.
 
 **Still open.** A later connection knows only the refused request's own place. So a copy that is cut anew passes if the stopped QEMU loses its connection again, as any does after a migration ([2441](2441-an-attempt-to-refute-no-cure.md)).
 qcow2 was not tried, since two guests cannot share such an image.
