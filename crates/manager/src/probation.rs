@@ -5,7 +5,8 @@
 //!
 //! **Rule.** After every start, the state's admins and their tokens change nothing and see no volume until m
 //! members of most groups have reported. Each report shows the server's newest revocation, and one that the
-//! state lacks begins a [recovery](crate::recovery). The manager's key may vouch for an admin before that.
+//! state lacks begins a [recovery](crate::recovery). The manager's key may vouch for an admin before that,
+//! but for no token.
 //!
 //! Those admins are still told the health and the servers' states, which they need to bring the servers back.
 
@@ -21,8 +22,8 @@ use crate::registry::{Registry, members};
 #[derive(Default)]
 pub(crate) struct Probation {
     admins: BTreeSet<PublicKey>,
-    /// Any API token may have been revoked by itself.
-    doubts_tokens: bool,
+    /// The hashes of the state's tokens. Each may have ended by itself, so nobody can vouch for it.
+    tokens: BTreeSet<[u8; 32]>,
     /// The members of each group at the start, and how many must report. Later groups prove nothing.
     witnesses: Vec<(Vec<ServerId>, usize)>,
 }
@@ -46,7 +47,9 @@ impl Probation {
         let admins = registry.admins().filter(|&it| it != registry.meta.manager);
         Self {
             admins: admins.collect(),
-            doubts_tokens: true,
+            tokens: (registry.tokens.values().map(|it| it.hash))
+                .chain(registry.api_tokens.keys().copied())
+                .collect(),
             witnesses,
         }
     }
@@ -71,19 +74,18 @@ impl Probation {
         refuse_if(self.admins.contains(admin))
     }
 
-    pub(crate) fn check_token(&self, rests_on: &[PublicKey]) -> Result<(), Refusal> {
-        refuse_if(self.doubts_tokens)?;
-        rests_on.iter().try_for_each(|it| self.check(it))
+    pub(crate) fn check_token(&self, hash: &[u8; 32]) -> Result<(), Refusal> {
+        refuse_if(self.tokens.contains(hash))
+            .map_err(|it| it.hint("start the servers, or have an admin make a new token"))
     }
 
     pub(crate) fn vouch_for(&mut self, admin: &PublicKey) {
         self.admins.remove(admin);
-        self.doubts_tokens = false;
     }
 
     /// Returns whether the probation has just ended. A recovery has stricter doubts of its own.
     pub(crate) fn review(&mut self, registry: &Registry, liveness: &Liveness) -> bool {
-        if self.admins.is_empty() && !self.doubts_tokens {
+        if self.admins.is_empty() && self.tokens.is_empty() {
             return false;
         }
         // Only an admin who is beyond doubt can have removed a server.

@@ -179,11 +179,9 @@ impl Manager {
                 return self.registry.check_undoubted(&key);
             }
             Request::Admin(_) | Request::Once(..) => Some(key),
-            Request::Bearer(bearer) => {
-                let token = self.registry.api_tokens.get(&bearer.secret.hash());
-                return token.map_or(Ok(()), |it| self.probation.check_token(&it.rests_on));
-            }
+            Request::Bearer(bearer) => return self.probation.check_token(&bearer.secret.hash()),
             Request::Join { name, secret } => {
+                self.probation.check_token(&secret.hash())?;
                 let token = self.registry.tokens.get(name);
                 token
                     .filter(|it| it.hash == secret.hash())

@@ -146,7 +146,7 @@ impl Registry {
     }
 
     /// Takes a record whose groups are known, in place of the state's. Of all that was wanted, only the
-    /// ends of attachments stay.
+    /// ends of attachments stay, and the consent to salvage a log.
     pub(crate) fn adopt_volume(&mut self, record: Verified<Volume>) {
         let id = record.id;
         let old = self.state.volumes.get(&id);
@@ -176,6 +176,7 @@ impl Registry {
                 self.grown.insert(id);
             }
             entry.needs_fence = old.needs_fence && old.record.generation == record.generation;
+            entry.salvaged_log = old.salvaged_log;
             old.note_grants(&record);
             entry.ended_attachments = old.ended_attachments;
         }

@@ -25,7 +25,13 @@ impl Registry {
             .ok_or_else(|| names::not_found("volume", name))
     }
 
-    /// The same, for a change. What is wanted of an old record could undo a later one.
+    /// The volume with this name, and the deleted ones that had it and still need their logs.
+    pub(crate) fn bearers_of(&self, name: &str) -> impl Iterator<Item = VolumeId> {
+        let newest_first = self.kept_volumes.iter().rev().copied();
+        newest_first.filter(move |id| self.state.volumes[id].name == name)
+    }
+
+    /// The same as [`Self::find_volume`], for a change. What is wanted of an old record could undo a later one.
     pub(crate) fn find_volume_to_change(&self, name: &str) -> Result<VolumeId, Refusal> {
         let id = self.find_volume(name)?;
         self.check_relearned(id)?;

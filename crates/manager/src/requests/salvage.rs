@@ -5,7 +5,7 @@
 //! for this volume. The consent covers one log, and the members that do not speak for it at that moment.
 
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::{Group, LostMembers, ServerId, VolumeId};
+use stonework_map::{Group, LostMembers, Position, ServerId, Volume, VolumeId};
 
 use crate::audit::audit;
 use crate::liveness::Liveness;
@@ -18,11 +18,6 @@ pub(crate) fn salvage(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    // A restored manager cannot relearn the volume from such a log either, so this does not wait for that.
-    // A deletion needs the log too, and has taken the name away.
-    let doomed = (registry.last_deleted(name)).filter(|id| registry.volumes[id].awaits_deletion());
-    let id = doomed.map_or_else(|| registry.find_volume(name), Ok)?;
-    registry.check_name_is_confirmed(id)?;
     if liveness.expects_servers(registry) {
         let message = "the manager has just started, and servers may be on their way back";
         return Err(
@@ -30,12 +25,19 @@ pub(crate) fn salvage(
         );
     }
 
-    let volume = registry.volume(id);
-    let is_missing = |server| match volume.is_idle() {
-        true => !liveness.helps_to_record(registry, server, volume),
-        false => !liveness.speaks_for(registry, server, volume),
+    // A restored manager cannot relearn the volume from such a log either, so this does not wait for that.
+    // A deletion needs the log too, and has taken the name away. Such a volume goes first, since it has nothing to lose.
+    let urgency = |&id: &VolumeId| {
+        let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
+        let is_lost = missing_members(registry, liveness, volume).len() > volume.code.faults();
+        (is_lost, entry.is_deleted)
     };
-    let missing = Vec::from_iter((0..).zip(log_members(volume)).filter(|it| is_missing(it.1)));
+    let bearer = registry.bearers_of(name).max_by_key(urgency);
+    let id = bearer.map_or_else(|| registry.find_volume(name), Ok)?;
+    registry.check_name_is_confirmed(id)?;
+
+    let volume = registry.volume(id);
+    let missing = missing_members(registry, liveness, volume);
     if missing.len() <= volume.code.faults() {
         let message = format!("the log of {name} has enough servers, and needs no salvage");
         return Err(Refusal::new(RefusalKind::NotFound, message)
@@ -81,4 +83,16 @@ pub(crate) fn salvage(
     let lost = LostMembers::from_iter(missing.iter().map(|it| it.0));
     registry.want_salvage(id, lost);
     Ok(id)
+}
+
+fn missing_members(
+    registry: &Registry,
+    liveness: &Liveness,
+    volume: &Volume,
+) -> Vec<(Position, ServerId)> {
+    let is_missing = |server| match volume.is_idle() {
+        true => !liveness.helps_to_record(registry, server, volume),
+        false => !liveness.speaks_for(registry, server, volume),
+    };
+    Vec::from_iter((0..).zip(log_members(volume)).filter(|it| is_missing(it.1)))
 }

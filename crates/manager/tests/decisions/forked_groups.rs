@@ -101,26 +101,3 @@ fn a_group_is_repaired_though_its_log_cannot_answer() {
         world.admin(salvage.clone()).is_ok()
     });
 }
-
-#[test]
-fn the_name_of_a_pending_deletion_can_be_confirmed_for_a_salvage() {
-    let mut world = World::with_volume(6);
-    let (name, id, force) = (String::from("v"), world.view("v").id, true);
-    world.detach("v");
-    world.wait_ok();
-    (0..4).for_each(|index| world.kill(index));
-    let deletion = AdminRequest::DeleteVolume {
-        name: name.clone(),
-        force,
-    };
-    world.admin(deletion).unwrap();
-    world.start_manager_on(world.manager.copy(), Provenance::Copy);
-    world.run(10 * SECOND);
-    world.vouch_for("manager");
-    let confirmation = AdminRequest::ConfirmName {
-        name: name.clone(),
-        id,
-    };
-    world.admin(confirmation).unwrap();
-    (world.admin(AdminRequest::SalvageVolume { name, force })).unwrap();
-}

@@ -19,6 +19,7 @@ mod joiners;
 mod keys_after_restores;
 mod late_news;
 mod log_placement;
+mod lost_deletions;
 mod lost_managers;
 mod lying_hosts;
 mod lying_servers;

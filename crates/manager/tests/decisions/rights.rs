@@ -521,3 +521,22 @@ fn a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked() {
     let link = world.post("manager", request);
     assert!(world.response(link).is_err_and(|it| !it.is_done_already));
 }
+
+#[test]
+fn servers_that_return_after_a_forced_resume_show_all_their_revocations() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    let backup = world.manager.copy();
+    revoke(&mut world, "b");
+    world.restart_manager();
+    world.run(5 * SECOND);
+
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, Provenance::Backup);
+    force_on(&mut world);
+    world.restart_manager();
+    (0..6).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    assert_eq!(world.find(B, "v").err(), Some(RefusalKind::Unauthorized));
+}

@@ -318,6 +318,7 @@ fn a_hosts_token_that_a_token_has_made_waits_for_the_servers_after_a_start() {
     ask(&mut world, &admin, creation.into()).unwrap();
     (0..6).for_each(|index| world.kill(index));
     world.restart_manager();
+    world.vouch_for("manager");
     let show = AdminRequest::ShowVolume { name: "v".into() };
     assert_refused(ask(&mut world, &secret, show), RefusalKind::Unavailable);
 }

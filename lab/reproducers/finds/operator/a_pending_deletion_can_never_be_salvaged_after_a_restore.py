@@ -47,6 +47,9 @@ def play():
         if hint := re.search(r"manager confirm (\S+=\d+)", text):
             say("confirm:", *c.run("manager", "confirm", hint[1]))
             say("salvage:", *c.run("volume", "salvage", "web", "--force"))
+        if "restore" in sys.argv:
+            # A restore may forget a deletion that has not succeeded, and MANAGER.md has the admin repeat it.
+            comes_true(lambda: c.confirm_names() or c.run("volume", "delete", "web", "--force", "--wait", 5)[0] in (0, 3), 20)
         if not comes_true(lambda: c.run("volume", "create", "web", "--size", "4M")[0] == 0, 15):
             say("delete:", *c.run("volume", "delete", "web", "--force", "--wait", 1))
             return "the deletion never ends: the salvage demands a `manager confirm` that does not know the name"
