@@ -7,6 +7,7 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | Seen with a change that was taken back: three disks that were put back never finished rebuilding. That may be a bug which other timing shows too. | 2402 |
 | Seen once: a failed `delete` that 0.2.0's restore had left on a server took effect after the restore of an older back-up. | 2403 |
 | More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
+| Seen: a salvaged volume does not open if the index of its last commit is on fewer than m servers, though m have its older data. | 2666 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
 | A CSI detach in doubt loses its key if the controller restarts. | 2029 |

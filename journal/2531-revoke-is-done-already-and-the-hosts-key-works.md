@@ -6,8 +6,8 @@
 
 **Cause.** `has_left` takes the retirement of the old key for the node's revocation.
 
-**Fix.** A revocation does not say whether its key was changed for another. So if a node's last one predates a recovery, `revoke` and `node remove` fail with 1, and say to revoke the new key itself.
+**Fix.** A revocation does not say whether its key was changed for another. So if a node's last one predates a recovery, `revoke`, `node remove` and `server remove` fail with 1, and say to revoke the new key itself. The first fix left servers out, as an independent test of it showed.
 
 **Cost.** A `revoke` that had succeeded before a restore is no longer "done already" after it.
 
-**Tests.** `a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked`, and `lab/reproducers/finds/manager/revoke_says_done_already_while_the_hosts_new_key_still_works.py`.
+**Tests.** `a_node_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked`, `revoke_says_done_already_while_the_hosts_new_key_still_works.py` and `revoke_says_done_already_while_the_servers_new_key_still_works.py`.

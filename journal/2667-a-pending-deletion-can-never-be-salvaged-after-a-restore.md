@@ -6,8 +6,10 @@
 
 **Cause.** [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) taught the salvage to find such a volume, and not the confirmation.
 
-**Fix.** The confirmation finds it too.
+The same test found that the salvage did not know an image that was deleted before its clones, which then kept the cluster `unavailable`.
+
+**Fix.** Both commands find every volume of the name that still needs its log. A restore keeps the consent to a salvage when it finds a later record of that log. It may still forget the deletion, which must then be repeated.
 
 **Cost.** None.
 
-**Tests.** `the_name_of_a_pending_deletion_can_be_confirmed_for_a_salvage`, and `a_pending_deletion_can_never_be_salvaged_after_a_restore.py`.
+**Tests.** `lost_deletions.rs`, `a_pending_deletion_can_never_be_salvaged_after_a_restore.py` and `a_lost_image_that_was_deleted_before_its_clones_keeps_the_cluster_unavailable.py`.

@@ -365,3 +365,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2645](2645-a-dead-hosts-stalled-writes-limited-its-successor.md) | A dead host's stalled writes limited its successor |
 | [2646](2646-a-write-in-parts-that-had-changed-nothing-got-eio.md) | A write in parts that had changed nothing got EIO |
 | [2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md) | A stall of 20 s gives a TCP sharer EIO |
+| [2669](2669-a-restore-forgets-a-revocation-behind-a-trace.md) | A restore forgets a revocation behind a trace |

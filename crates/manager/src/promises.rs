@@ -10,7 +10,7 @@ use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{Code, ServerId, Term};
 
 use crate::liveness::Liveness;
-use crate::registry::{MAX_TERM, Registry, log_members, members};
+use crate::registry::{MAX_TERM, Registry, ServerEntry, log_members, members};
 
 #[derive(Default)]
 pub(crate) struct Promises {
@@ -64,7 +64,12 @@ impl Promises {
         let has_reported = |id: &ServerId| liveness[*id].has_reported();
         let is_known = if groups.is_empty() {
             // The first volume may have come after this state.
-            let used = (registry.servers.iter()).filter(|(_, it)| it.standing.has_used_a_disk());
+            // A new cluster may lose power before any disk has had its admission.
+            let is_used = |it: &ServerEntry| {
+                it.standing.has_used_a_disk()
+                    || it.address.is_some() && registry.meta.resumed_at > 0
+            };
+            let used = (registry.servers.iter()).filter(|(_, it)| is_used(it));
             let used = Vec::from_iter(used.map(|(&id, _)| id));
             let heard = used.iter().copied().filter(has_reported).count();
             registry.is_current() && 2 * heard >= used.len()

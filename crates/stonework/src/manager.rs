@@ -182,6 +182,8 @@ fn resume(manager: &mut ManagerClient, force: bool, wait_seconds: u64) -> Result
             }
             // The manager has usually been started just before.
             Err(error @ Error::Unreachable { .. }) if !is_last => waiting.update(error),
+            // Force also lets in the empty disks that wait, even if no recovery needs it.
+            Ok(_) if force && !is_last => return Ok(manager.resume(true)?),
             outcome => return Ok(outcome?),
         }
         std::thread::sleep(Duration::from_millis(200));

@@ -66,6 +66,7 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
             if let Err(gone) = registry.find_server(name)
                 && has_left(name) =>
         {
+            check_last_key_is_known(registry, name)?;
             gone
         }
         AdminRequest::RemoveNode { name, .. }
@@ -110,11 +111,13 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
 }
 
 /// A revocation does not say whether its key was changed for another. A lost manager may have given the node a
-/// key that this one has never seen, and a host that is unknown can go on with its records.
+/// key that this one has never seen, and that key is still good.
 fn check_last_key_is_known(registry: &Registry, name: &str) -> Result<(), Refusal> {
-    let mut revocations = registry.revocations.values().map(|it| it.claim());
-    let last = revocations.rfind(|it| it.name == name);
-    if last.is_none_or(|it| it.server.is_some() || it.revision > registry.meta.resumed_at) {
+    let revocations = || registry.revocations.values().map(|it| it.claim());
+    let last_key = revocations().rfind(|it| it.name == name).map(|it| it.key);
+    // A recovery signs the revocation of a server's key again.
+    let first = revocations().find(|it| Some(it.key) == last_key);
+    if first.is_none_or(|it| it.revision > registry.meta.resumed_at) {
         return Ok(());
     }
     let message = format!(

@@ -505,18 +505,26 @@ fn servers_keep_only_the_newest_trace() {
 }
 
 #[test]
-fn a_host_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked() {
+fn a_node_whose_new_key_a_restore_has_lost_does_not_pass_for_revoked() {
+    ["b", "s6"]
+        .into_iter()
+        .for_each(revoke_after_a_lost_change_of_key);
+}
+
+fn revoke_after_a_lost_change_of_key(name: &str) {
     let mut world = World::with_volume(6);
+    world.add_server("rack-6");
+    world.kill(6);
     let backup = world.manager.copy();
     (world.manager)
-        .change_key("b", key("new").public(), world.now)
+        .change_key(name, key("new").public(), world.now)
         .unwrap();
     world.run(SECOND);
     world.start_manager_on(backup, Provenance::Backup);
     world.run_until(|world| world.resume(false).is_ok());
-    world.run(SECOND);
+    world.run(10 * SECOND);
 
-    let (who, force) = ("b".into(), false);
+    let (who, force) = (name.into(), false);
     let request = world.stamped(AdminRequest::Revoke { who, force });
     let link = world.post("manager", request);
     assert!(world.response(link).is_err_and(|it| !it.is_done_already));

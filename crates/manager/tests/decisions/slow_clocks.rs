@@ -17,7 +17,9 @@ fn go_back(world: &mut World, copy: DatabaseCopy, provenance: Provenance) {
 /// servers start without their disks. The last two follow, and one of those may hide the term.
 fn read_after_blank_disks(provenance: Provenance, has_group: bool, has_liar: bool) -> u8 {
     let mut world = World::new(6);
-    world.run(10 * SECOND);
+    if provenance != Provenance::Backup {
+        world.run(10 * SECOND);
+    }
     let early = world.manager.copy();
     world.create("v", 4 * MIB).unwrap();
     world.wait_ok();
@@ -43,6 +45,11 @@ fn read_after_blank_disks(provenance: Provenance, has_group: bool, has_liar: boo
         disk
     }));
     world.run(3 * SECOND);
+    if !has_group {
+        world.vouch_for("manager");
+        world.resume(false).unwrap();
+        world.run(3 * SECOND);
+    }
     if has_liar {
         world.servers[5].revocations = Default::default();
         world.servers[5].lie = |report, _| report.promised = Term(0);

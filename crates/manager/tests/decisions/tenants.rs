@@ -88,17 +88,20 @@ fn no_old_state_brings_a_revoked_api_token_back() {
     for provenance in [Provenance::Copy, Provenance::Backup, Provenance::Snapshot] {
         let (mut world, secret) = world_with_tenant();
         let copy = world.manager.copy();
+        // Only a server's report shows a snapshot of the manager's disk for what it is.
+        let untold = if provenance == Provenance::Snapshot {
+            0..0
+        } else {
+            0..6
+        };
+        untold.clone().for_each(|index| world.kill(index));
         let name = "token-1".into();
         (world.admin(TenancyRequest::RevokeToken { name }.into())).unwrap();
-        world.fill(A, "v", 1, 2).unwrap();
-        world.commit(A, "v");
         world.run(SECOND);
 
         world.start_manager_on(copy, provenance);
-        // Only a server's report shows a snapshot of the manager's disk for what it is.
-        if let Provenance::Snapshot = provenance {
-            world.run(5 * SECOND);
-        }
+        untold.for_each(|index| world.start(index));
+        world.run(5 * SECOND);
         let itself = TenancyRequest::ShowToken {
             hash: secret.hash(),
         };

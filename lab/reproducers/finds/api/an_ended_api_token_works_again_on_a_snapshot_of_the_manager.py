@@ -5,6 +5,7 @@ With `revoke`, the token is ended by `api-token revoke` while the servers are st
 With `--control`, it is ended by `api-token revoke` while they run.
 """
 
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -30,7 +31,8 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     for name in stopped:
         c.kill(name)
     command = ["api-token", "revoke", "controller"] if CONTROL or stopped else ["tenant", "remove", "k8s"]
-    say(text := c.sh(*command, "--wait", 3 if stopped else 60, check=not stopped))
+    done = subprocess.run(["stonework", *command, "--wait", "3" if stopped else "60"], env=c.env(), check=not stopped)
+    assert done.returncode in (0, 1)
     assert c.api("GET", "/volumes")[0] == 401
     time.sleep(3)
 
@@ -42,4 +44,4 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     time.sleep(6)
     status, answer = c.api("POST", "/volumes", {"name": "k8s:thief", "size_bytes": 8 * M})
     say(status, str(answer)[:150])
-    verdict(status < 300 and "not safe yet" not in text, "a token that had ended has created a volume, with all servers up")
+    verdict(status < 300 and not done.returncode, "a token that had ended has created a volume, with all servers up")

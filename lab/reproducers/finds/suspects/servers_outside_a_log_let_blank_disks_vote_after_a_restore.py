@@ -17,7 +17,7 @@ import time
 import urllib.request
 
 from clock_kit import set_clock
-from rig import M, Nbd, say
+from rig import M, say
 from suspects_kit import IS_CONTROL, Site, block, main, servers, shown, within
 
 DATA, TODAY = block("acknowledged"), 86400
