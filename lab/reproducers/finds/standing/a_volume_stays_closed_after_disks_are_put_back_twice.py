@@ -38,6 +38,8 @@ def cut_power(c, unmounted):
     )
     for name in set(nodes) - {"manager"}:
         c.start(name)
+    # The manager would not hear so many blank disks otherwise.
+    c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key")
     c.wait(lambda: len(c.servers_up()) == 6)
 
 
