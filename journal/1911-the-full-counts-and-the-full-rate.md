@@ -32,8 +32,24 @@ The three runs checked 23.3 million reads. None of these builds has the last cha
 
 The changes between two runs were not measured apart.
 
+## A power cut on one machine
+
+`lab/reproducers/finds/slow/a_fleet_recovers_from_a_power_cut.py` kills every process of 12 servers and 3 hosts with 96 open volumes, and starts them on disks of 25 ms an operation. Each row is one run, on a busy machine.
+
+| build | guests that resumed | holders deposed |
+|---|---|--:|
+| 16dfd0b0 | 64 of 96 in 780 s | 284 |
+| with the fixes of [2524](2524-volumes-never-open-after-their-gateways-crash.md) and [2521](2521-busy-guests-reads-starve.md) | all, the last after 182 s | 0 |
+
+With those fixes, `stonework-lab fleet` also ran `+outage` on 48 servers, 900 hosts and 7,200 volumes, on six cores that other work shared. Every call ended, the longest after 139 s, and nobody was deposed.
+An earlier run on four cores left 12,585 calls unanswered, with 1,317 holders deposed. Its clients had reached their limit of 20,000 descriptors, so it does not tell whether a fleet that short of CPU recovers.
+
+**The full counts have not been run again,** so the bug stays open. There the hosts ran on and needed no close, so these fixes may not be its cure.
+
 ## What is left
 
+- By a profile of the smaller fleet, much of a server's time goes into looking at all its volumes for each report.
+- A holder whose commit only waits in a busy manager's queue is deposed like one that is deaf, which adds a close to the load.
 - A holder that is told to leave its log pauses its guest until the manager has signed. The manager tells thousands at once, so its queue becomes their pause. It should have only as many demands outstanding as it signs in a moment.
 - Opening takes several calls for each volume, and each one's news has the host's whole list of attachments described twice.
 - Hosts dial a dead server every 40 ms at first. With 250 hosts on a machine, that is probably what took all its cores as soon as the servers were gone.

@@ -17,5 +17,7 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
 | A server that restarts during a scrub forgets the damage that it has counted. On a full file system its file `revocations` may never be written. | 2065 |
 | `upgrade` waits for ever for an old volume whose export stalls, and so holds up the rest. | 2348 |
+| On very slow disks, `RECLAIMING_PATIENCE` may refuse writes as full while another volume's first cleaning is still under way. A new volume's introduction begins anew every 10 s. | 2524 |
+| Seen once: `powerfs` ended in a power cut of 12 servers with 120 GiB of volumes. It took 13 GB of memory in a smaller run, probably for its entry of each allocated page. | 1911 |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).
