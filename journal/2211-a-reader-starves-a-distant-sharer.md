@@ -6,6 +6,8 @@
 
 **Cause.** Any client of a shared volume may have its log closed, and a log need stay open for only 50 ms.
 
-**Open.** An untried fix is to let a log that is closed without being full stay open twice as long the next time.
+**Fix.** A correct reader doubts an entry for a second before it asks for a close, and doubles that with each log in a row. The manager now demands the same of every reader, up to 32 s, and ignores an earlier wish.
 
-**Test.** `a_distant_sharer_writes_beside_a_reader_that_has_each_log_closed`, expected to fail. It passes with a latency of 1 ms in place of 100.
+**Cost.** A reader that needs a close may wait that long for it, which is no longer than until the routine close. A lying *writer* can still have each log closed after 50 ms, but may destroy the data anyway.
+
+**Test.** `a_distant_sharer_writes_beside_a_reader_that_has_each_log_closed`.

@@ -6,6 +6,6 @@
 
 **Cause.** The commit that leaves the log may have landed, so the old log is no longer safe to use, and only a manager can tell.
 
-**Open.** No fix has been tried.
+**Open.** One design was worked out, and not built. The holder could withdraw its commit by having q members of the old log refuse the proposal, so that no manager can sign it later. If one of them has stored it already, it may have been signed, and the wait remains. So that changes the protocol and the members' rows, and only narrows the window.
 
 **Test.** `a_guest_goes_on_when_the_manager_dies_during_a_change_of_logs`, expected to fail. It passes if the manager lives.

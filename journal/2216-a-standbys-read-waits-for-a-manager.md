@@ -6,6 +6,6 @@
 
 **Cause.** A standby reads through a shared log, and only a manager can give the volume one.
 
-**Open.** No fix has been tried.
+**Open.** Only the holder knows its acknowledged writes before they are committed, and only a record ends sole mode. Reading the last commit would give old data. The standby could read the holder's log as a closer does, but an entry that counts for it may be dropped by a later close. No safe fix without a manager was found.
 
 **Test.** `a_standby_is_read_while_no_manager_runs`, expected to fail. It passes if the manager lives.

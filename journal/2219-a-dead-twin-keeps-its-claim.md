@@ -6,6 +6,11 @@
 
 **Cause.** The later process's claim stays. The first takes the attachment back only when the record shows that the other has released the volume, and a paused twin cannot be told from a dead one.
 
-**Open.** No fix has been tried.
+**Fix.** The manager took the holder to be in touch, since the first process still watched under their key. It now also wants the attachment to be named as served.
+So the steward deposes the dead twin as it does any silent holder, and the first gateway then finds the volume released. A twin that was only paused is fenced by that gateway's claim.
 
-**Test.** `lab/reproducers/twin_that_died.py`, expected to fail. With `stopped` it passes.
+**Cost.** The volume comes back only after `holder_grace_seconds`.
+
+**What remains, by reading.** A volume in shared mode has no holder to depose, and a manager that has restarted does not know that the attachment was served. Both still need a restart of the first gateway.
+
+**Test.** `lab/reproducers/twin_that_died.py`.

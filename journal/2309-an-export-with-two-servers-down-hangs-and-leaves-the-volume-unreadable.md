@@ -10,4 +10,4 @@
 
 **Test.** `lab/reproducers/finds/clients/an_export_with_two_servers_down_hangs_and_leaves_the_volume_unreadable.py`.
 
-**What remains, by reading.** An export that is killed still leaves a fenced log. And a reader of the volume itself still leaves a shared log, which the next holder can leave only by a close. A log that never had room has no entries, so it should need no quorum to be left.
+An export that is killed is the subject of [2623](2623-a-writer-that-came-and-went-left-a-volume-unreadable.md).

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of snapshots and clones, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**Open.** The turn of an epoch voids all grants because the record then forgets which attachments have ended. A snapshot's grant that outlived its epoch would therefore give a detached reader its right back. A fix needs a second list in the signed record, which is a change of the stored format, and has not been built.
 
 `a_snapshots_reader_hangs_without_the_manager.py`, also with `exports`. **Hang.** P43; P130. **Ordinary fault.**
 

@@ -4,14 +4,12 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
-| Seen with a change that was taken back: three disks that were put back never finished rebuilding. That may be a bug which other timing shows too. | 2402 |
 | Seen once: a failed `delete` that 0.2.0's restore had left on a server took effect after the restore of an older back-up. | 2403 |
 | More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
 | Seen: a salvaged volume does not open if the index of its last commit is on fewer than m servers, though m have its older data. | 2666 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |
 | The API's waits for attachments and snapshots go by name. Detaching a renamed claim by its old name succeeded, in one run. | 2028 |
 | A CSI detach in doubt loses its key if the controller restarts. | 2029 |
-| With 2f servers down, an export that is killed leaves a log that cannot be closed. | 2309 |
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stalled with `HISTORY_SEEDS=25..26` at 2fc229a3, while they removed a server. That seed now passes, but its cause was not traced. | 2062 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |

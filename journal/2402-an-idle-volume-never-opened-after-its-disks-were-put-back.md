@@ -8,6 +8,6 @@
 
 **Fix.** An idle log is renewed only onto a quorum of admitted servers.
 
-**The attempt that failed** did so for every log. In `no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back`, three servers then never finished rebuilding. That was not traced.
+**The attempt that failed** did so for every log. In `no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back`, three servers then never finished rebuilding. [2625](2625-blank-disks-were-admitted-beside-writes-in-the-log.md) has the likely cause.
 
 **Test.** `an_idle_volume_never_opens_though_its_disks_are_put_back.py`.

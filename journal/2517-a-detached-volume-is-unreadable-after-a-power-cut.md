@@ -18,4 +18,4 @@ An earlier release may have signed a record with fewer. So a new row of the mana
 
 **Cost.** With exactly 2f+1 to 4f−1 members of an idle log up (three of six), its volume now takes no record until one is back, or more than 2f are given up with `server remove --force`. The first start of this release still needs q members.
 
-**Tests.** `a_detached_volume_is_read_after_a_power_cut_that_two_servers_do_not_survive`, `a_log_of_an_earlier_release_is_checked_once_by_a_whole_quorum`, and `two_sets_of_four_decide_the_next_record_of_a_detached_volume` with the mutants `few_idle_stores` and `few_idle_relearned`. Also `lab/reproducers/finds/slow/a_detached_volume_is_unreadable_after_a_power_cut_that_two_servers_do_not_survive.py`.
+**Tests.** `a_detached_volume_is_read_after_a_power_cut_that_two_servers_do_not_survive`, `a_log_of_an_earlier_release_is_checked_once_by_a_whole_quorum`, and `two_sets_of_four_decide_the_next_record_in_a_log_without_room` with the mutants `few_idle_stores` and `few_idle_relearned`. Also `lab/reproducers/finds/slow/a_detached_volume_is_unreadable_after_a_power_cut_that_two_servers_do_not_survive.py`.

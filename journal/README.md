@@ -352,6 +352,9 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |
 | [2600](2600-writes-stall-for-a-minute-after-hung-servers-are-rebooted.md) | Writes stall for a minute after hung servers are rebooted |
 | [2622](2622-a-reader-took-a-manager-that-held-its-petition-for-an-absent-one.md) | A reader took a manager that held its petition for an absent one |
+| [2623](2623-a-writer-that-came-and-went-left-a-volume-unreadable.md) | A writer that came and went left a detached volume unreadable |
+| [2624](2624-new-logs-were-made-on-blank-disks.md) | New logs were made on blank disks that waited for admission |
+| [2625](2625-blank-disks-were-admitted-beside-writes-in-the-log.md) | Blank disks were admitted beside writes that were only in the log |
 | [2665](2665-blank-leavers-fork-a-group-that-was-empty-in-the-back-up.md) | Blank leavers fork a group that was empty in the back-up |
 | [2666](2666-a-salvage-and-a-replacement-wait-for-each-other.md) | A salvage and a replacement wait for each other |
 | [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |

@@ -22,7 +22,7 @@ pub fn share(volume: &Volume, mode: Mode, plan: impl FnOnce() -> LogPlan) -> Opt
 }
 
 /// Takes the volume from a user that cannot commit, and gives it to its readers, if the last commit has all its
-/// writes. The volume has no writer.
+/// writes. The volume has no writer, or one that only reads until it could close a log.
 ///
 /// A shared log without room is opened again, and not replaced. Its fence may not have reached a quorum, so a
 /// reader could go on in it after the next log has had writes.

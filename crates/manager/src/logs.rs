@@ -115,7 +115,7 @@ impl LogPlacer<'_> {
             let intent = registry.servers[&server].intent;
             [
                 intent == Intent::Abandon,
-                !liveness.is_probably_up(server),
+                !liveness.is_probably_up(server) || liveness.awaits_former_disk(registry, server),
                 needs_room && self.room_on(volume, server) < min_quota_bytes(volume),
                 intent != Intent::Keep,
             ]
@@ -303,11 +303,10 @@ impl LogPlacer<'_> {
     /// Whether a commit with a new log would go through now. A holder stops reading while it tries, so it
     /// must not be told to unless that is so.
     pub(crate) fn can_be_replaced(&self, volume: &Volume) -> bool {
-        // A blank disk that waits for admission may yet give way to the true one, which is no witness of its logs.
         let is_ready = |&server: &ServerId| {
-            self.liveness
-                .get(server)
-                .is_some_and(|it| it.is_admitted() || it.is_up() && !volume.is_idle())
+            self.liveness.get(server).is_some_and(|it| it.is_up())
+                && !self.liveness.awaits_former_disk(self.registry, server)
+                && (self.liveness[server].is_admitted() || !volume.is_idle())
         };
         let code = volume.code.log();
         self.can_be_left(volume)
@@ -318,6 +317,14 @@ impl LogPlacer<'_> {
                 .filter(is_ready)
                 .count()
                 >= code.quorum()
+    }
+
+    /// Whether the record must wait, because it has a new log with too many blank disks that are not admitted.
+    /// Those may yet give way to the true disks, which would never speak for that log, so nobody could close it.
+    pub(crate) fn awaits_former_disks(&self, next: &Volume) -> bool {
+        let members = self.registered_members(next);
+        let blank = members.filter(|&it| self.liveness.awaits_former_disk(self.registry, it));
+        next.log.id.0 == next.revision && blank.count() > next.code.faults()
     }
 
     /// The part of that which is quick to tell: whether enough of the volume's present servers are up.

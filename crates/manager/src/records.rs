@@ -32,8 +32,8 @@ use std::time::{Duration, Instant};
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
 use stonework_map::{
-    Afterwards, Commit, Generation, GoodSignatures, Grants, LostMembers, Mode, Petition, PinId,
-    PublicKey, User, Volume, VolumeId,
+    Afterwards, Commit, Generation, GoodSignatures, Grants, LogId, LostMembers, Mode, Petition,
+    PinId, PublicKey, User, Volume, VolumeId,
 };
 use stonework_task::PetitionId;
 
@@ -56,6 +56,11 @@ const MAX_TURN_COST: usize = 16;
 pub(crate) const MAX_TURN_RECORDS: usize = 100;
 
 const CHECKS_PER_TICK: usize = 1024;
+
+/// A reader that had each log closed at once would keep a distant writer from ever writing. A correct one first
+/// doubts an entry for this long, and doubles that with each log in a row, so the manager demands the same.
+const MIN_LIFE_FOR_READERS: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 5;
 
 /// A log that leaves the steward waiting for this long shows in the health.
 const STALL_TIME: Duration = Duration::from_secs(10);
@@ -170,7 +175,7 @@ pub(crate) struct Records {
     work: BTreeMap<VolumeId, Work>,
     /// The volumes that may have a next step.
     due: BTreeSet<VolumeId>,
-    /// The volumes that may have parked petitions.
+    /// The volumes that may have parked petitions, or a change that waits for disks.
     parked_in: BTreeSet<VolumeId>,
     answered: Vec<(Sender, VolumeId)>,
     /// What each host's petitions have cost in this turn, and the volumes where more wait for the next.
@@ -183,6 +188,8 @@ pub(crate) struct Records {
     taken: usize,
     /// When each shared log that takes writes was made.
     shared_at: BTreeMap<VolumeId, Instant>,
+    /// How many of a volume's shared logs in a row were closed for readers, and the last of those.
+    readers_closes: BTreeMap<VolumeId, (u32, LogId)>,
     /// The checks have been begun up to this volume.
     checked_through: VolumeId,
     pub(crate) introductions: Introductions,
@@ -220,17 +227,30 @@ impl Records {
         self.shared_at.get(&volume).copied()
     }
 
+    /// Whether a reader may have the volume's log closed now, which is then counted.
+    pub(crate) fn allow_readers_close(&mut self, volume: &Volume, now: Instant) -> bool {
+        let Some(since) = self.shared_at(volume.id) else {
+            return true;
+        };
+        let (count, last) = self
+            .readers_closes
+            .get(&volume.id)
+            .copied()
+            .unwrap_or_default();
+        let is_old = now >= since + MIN_LIFE_FOR_READERS * (1 << count.min(MAX_DOUBLINGS));
+        if is_old && last != volume.log.id {
+            (self.readers_closes).insert(volume.id, (count.saturating_add(1), volume.log.id));
+        }
+        is_old
+    }
+
     /// Has the parked petitions judged again.
     pub(crate) fn unpark(&mut self) {
         for volume in std::mem::take(&mut self.parked_in) {
-            if let Some(work) = self
-                .work
-                .get_mut(&volume)
-                .filter(|it| !it.parked.is_empty())
-            {
+            if let Some(work) = self.work.get_mut(&volume) {
                 work.queue.extend(work.parked.drain(..));
-                self.due.insert(volume);
             }
+            self.due.insert(volume);
         }
     }
 
@@ -336,7 +356,7 @@ impl Records {
             return;
         }
         if let Some((next, cause)) = parts.admins_change(id) {
-            work.stage = parts.propose(next, cause, None);
+            work.stage = self.propose_or_park(parts, next, cause);
             return;
         }
         let entry = &parts.registry.volumes[&id];
@@ -360,6 +380,9 @@ impl Records {
             match parts.judge(id, &ticket) {
                 Outcome::Nothing => self.answered.push((ticket.sender, id)),
                 Outcome::Wait => work.parked.push(ticket),
+                Outcome::Record(next) if parts.placer().awaits_former_disks(&next) => {
+                    work.parked.push(ticket)
+                }
                 Outcome::Record(next)
                     if (self.introductions).delay_record(
                         parts.registry,
@@ -383,8 +406,16 @@ impl Records {
         let is_left_over = !parts.registry.volumes[&id].proposed_space.is_empty();
         let successor = is_left_over.then(|| next::copy(parts.registry.volume(id)));
         if let Some(next) = parts.idle_change(id).or(successor) {
-            work.stage = parts.propose(next, Cause::Other, None);
+            work.stage = self.propose_or_park(parts, next, Cause::Other);
         }
+    }
+
+    fn propose_or_park(&mut self, parts: &mut Parts, next: Volume, cause: Cause) -> Stage {
+        if parts.placer().awaits_former_disks(&next) {
+            self.parked_in.insert(next.id);
+            return Stage::Free;
+        }
+        parts.propose(next, cause, None)
     }
 
     /// Takes the first ticket whose sender has some of its share left.
@@ -440,6 +471,12 @@ impl Records {
             .handle_record(registry, &old, new, parts.liveness.now());
         if was_exposed && !registry.volumes[&id].is_exposed() {
             parts.liveness.require(new);
+        }
+        let was_for_readers = |it: &(u32, LogId)| it.1 == old.log.id;
+        if old.log.id != new.log.id && !self.readers_closes.get(&id).is_some_and(was_for_readers)
+            || new.is_deleted
+        {
+            self.readers_closes.remove(&id);
         }
         if !new.is_shared() {
             self.shared_at.remove(&id);
@@ -728,7 +765,7 @@ impl Parts<'_> {
                 .is_some_and(|it| self.registry.attachments[&it].access.may_write());
         match ticket.petition {
             Petition::Share
-                if mode == Mode::SharedReads && !self.placer().can_be_closed(&volume) =>
+                if !mode.has_shared_writes() && !self.placer().can_be_closed(&volume) =>
             {
                 next::share_with_readers(&volume, || self.placer().idle_plan(&volume)).into()
             }

@@ -551,9 +551,13 @@ impl Upkeep {
         let (registry, now) = (placer.registry, placer.liveness.now());
         let entry = &registry.volumes[&id];
         let volume: &Volume = &entry.record;
-        let is_in_touch = registry
-            .holder(id)
-            .is_some_and(|node| watchers.is_up(node, now));
+        let is_in_touch = registry.holder(id).is_some_and(|node| {
+            let mut own = registry.attached(id).filter(|(_, it)| it.node == node);
+            // A closer does not serve the volume yet.
+            let has_ceased = !volume.log.is_fenced
+                && own.any(|(it, _)| watchers.has_ceased_serving(node, it, now));
+            watchers.is_up(node, now) && !has_ceased
+        });
         // A manager that has just started or woken has not given the holder its chance.
         let is_excused = placer.liveness.is_in_grace_period() || !placer.can_be_closed(volume);
         let is_owing = owes_commit(registry, id);

@@ -36,8 +36,8 @@ struct Watcher {
     links: BTreeMap<Link, Instant>,
     /// What the node last said that it serves, and at which URI.
     serving: BTreeMap<AttachmentId, Option<String>>,
-    /// The attachments that it has said it serves, now or earlier.
-    ever_served: BTreeSet<AttachmentId>,
+    /// The attachments that it has said it serves, now or earlier, and by when it should say so again.
+    ever_served: BTreeMap<AttachmentId, Instant>,
     /// How far it last said that it has come in each of those, if it has watched at all.
     progress: Option<BTreeMap<AttachmentId, Progress>>,
     /// Since when it has been saying of each of its other attachments that it does not serve it.
@@ -97,7 +97,7 @@ impl Watchers {
         watcher.unserved_since = unserved
             .map(|id| (*id, *watcher.unserved_since.get(id).unwrap_or(&now)))
             .collect();
-        watcher.ever_served.extend(watcher.serving.keys());
+        (watcher.ever_served).extend(watcher.serving.keys().map(|&id| (id, until + MAX_SILENCE)));
         watcher.serving_link = link;
         watcher.expected_at = Some(until);
         watcher.links.insert(link, until + MAX_SILENCE);
@@ -186,7 +186,21 @@ impl Watchers {
     }
 
     pub(crate) fn has_served(&self, node: &str, attachment: AttachmentId) -> bool {
-        (self.by_node.get(node)).is_some_and(|it| it.ever_served.contains(&attachment))
+        (self.by_node.get(node)).is_some_and(|it| it.ever_served.contains_key(&attachment))
+    }
+
+    /// Whether the process that has served the attachment says so no more. Another with its key may still be up.
+    pub(crate) fn has_ceased_serving(
+        &self,
+        node: &str,
+        attachment: AttachmentId,
+        now: Instant,
+    ) -> bool {
+        let due = self
+            .by_node
+            .get(node)
+            .and_then(|it| it.ever_served.get(&attachment));
+        due.is_some_and(|&due| due <= now)
     }
 
     pub(crate) fn is_up(&self, node: &str, now: Instant) -> bool {

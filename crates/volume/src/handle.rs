@@ -83,6 +83,7 @@ impl Handle {
             is_exclusive: Cell::new(false),
             is_holding: Cell::new(false),
             keeps_sharing: Cell::new(false),
+            only_reads: Cell::new(false),
             is_releasing: Cell::new(false),
             outcome: Cell::new(None),
             ended: Signal::default(),
@@ -114,6 +115,7 @@ impl Handle {
             if matches!(state.role.get(), Role::Writer | Role::Reader)
                 && let Way::Shared(log) = state.way().await
                 && state.role.get() == Role::Writer
+                && !state.only_reads.get()
                 && (log.entry_sectors() == 0 || state.is_for_one_writer(&log))
             {
                 state.sharer.retire(&log).await;
@@ -267,6 +269,8 @@ struct State {
     is_holding: Cell<bool>,
     /// Whether the shared log is in use whatever the credentials demand.
     keeps_sharing: Cell<bool>,
+    /// Whether it is in use for reads alone, since too few servers have answered for an opening.
+    only_reads: Cell<bool>,
     is_releasing: Cell<bool>,
     /// Set when the handle is released or fails.
     outcome: Cell<Option<Result<(), Error>>>,
@@ -383,6 +387,9 @@ impl State {
 
     async fn change_modes(&self) -> Result<(), Error> {
         first(self.claim(), self.released()).await;
+        if self.wants_sole() && self.session().newest().log.quota_bytes == 0 {
+            first(self.read_until_quorums_answer(), self.released()).await;
+        }
         while !(self.is_releasing.get() && self.watchdog.is_idle()) {
             if self.wants_sole() && self.sharer.is_settled() {
                 self.hold().await?;
@@ -395,6 +402,21 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// The last commit has all of the volume, so anybody can read it beside 2f dead servers. An opening would end
+    /// that, since its log could not be closed. So without quorums this writer only reads, as a reader would.
+    async fn read_until_quorums_answer(&self) {
+        let read = async {
+            let patience = self.manager.tuning().patience;
+            self.resources.context.sleep(patience).await;
+            self.only_reads.set(true);
+            self.sharer.run(&self.watchdog).await
+        };
+        let has_company = self.changed().until(|| !self.wants_sole());
+        first(first(self.manager.reach_quorums(), has_company), read).await;
+        self.only_reads.set(false);
+        self.changed().notify();
     }
 
     /// Ends when a release has begun, and no request is in progress but those that a holder has.
@@ -491,7 +513,8 @@ impl State {
             if let Some(holder) = self.open_holder() {
                 return Way::Sole(holder);
             }
-            let is_sharing = self.keeps_sharing.get() || !self.wants_sole();
+            let is_sharing =
+                self.keeps_sharing.get() || self.only_reads.get() || !self.wants_sole();
             if let Some(log) = self
                 .sharer
                 .log()
@@ -594,6 +617,11 @@ impl State {
                     let write = data.map(|data| Request::Write { offset, data });
                     let request = write.unwrap_or(Request::Trim { offset, length });
                     holder.attempt(request, progress.clone()).await?;
+                }
+                Way::Shared(_) if self.only_reads.get() => {
+                    left.push_front((start..end, data));
+                    let may_write = self.changed().until(|| !self.only_reads.get());
+                    progress.between_effects(may_write).await?;
                 }
                 Way::Shared(_) if start % SECTOR != 0 || end % SECTOR != 0 => {
                     let block_bytes = SECTOR as u32;

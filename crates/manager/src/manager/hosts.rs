@@ -135,8 +135,12 @@ impl Manager {
                 if self.registry.holder(volume) == Some(&node) && !is_snapshots {
                     self.upkeep.note_word_from_holder(volume);
                 }
+                let record = self.registry.volume(volume);
+                let is_readers_close = petition == Petition::Retire(record.log.id)
+                    && !self.registry.attachments[&attachment].access.may_write();
                 if let Petition::Share | Petition::Retire(_) | Petition::Rest = petition
                     && !is_snapshots
+                    && (!is_readers_close || self.records.allow_readers_close(record, now))
                 {
                     attachments::note_petition(&mut self.registry, attachment, &petition);
                     self.upkeep.review_now(volume);

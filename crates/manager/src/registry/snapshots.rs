@@ -103,7 +103,8 @@ impl Registry {
     pub(crate) fn change_of_pins(&self, id: VolumeId, noticed: &[PinId]) -> Option<Volume> {
         let (entry, volume) = (&self.volumes[&id], self.volume(id));
         let is_dropped = |pin: &Pin| pin.name.is_empty() && self.may_drop_pin(id, pin);
-        let is_committed = volume.is_idle() || volume.is_shared() && volume.log.quota_bytes == 0;
+        let is_committed = volume.is_idle()
+            || volume.user.is_none() && volume.log.sharing.is_some() && volume.log.quota_bytes == 0;
         let taken = Vec::from_iter(entry.demanded_pins().filter(|_| is_committed));
         let is_due = !taken.is_empty()
             || !entry.deleted_snapshots.is_empty()

@@ -94,3 +94,41 @@ fn former_disks_do_not_vouch_for_a_later_log() {
     world.run_until(|it| it.resume(false).is_ok());
     assert_eq!(world.snapshots("v").len(), 1);
 }
+
+/// Three servers run without their disks while `meanwhile` happens. Another host must then get the volume.
+fn beside_unmounted_disks(is_held: bool, meanwhile: fn(&mut World)) {
+    let mut world = World::with_volume(6);
+    if !is_held {
+        world.detach("v");
+        world.wait_ok();
+    }
+    let disks = [0, 1, 2].map(|index| world.servers[index].disk.after_crash(0));
+    (0..3).for_each(|index| world.wipe(index));
+    world.run(3 * SECOND);
+    meanwhile(&mut world);
+    world.run(10 * SECOND);
+
+    [A, B].into_iter().for_each(|host| world.kill_host(host));
+    (0..3).for_each(|index| world.kill(index));
+    for (index, disk) in disks.into_iter().enumerate() {
+        world.servers[index].disk = disk.into();
+        world.start(index);
+    }
+    world.hosts[B].is_cut_off = false;
+    world.run(3 * SECOND);
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+}
+
+#[test]
+fn no_log_is_made_on_blank_disks_that_wait_for_admission() {
+    beside_unmounted_disks(true, |_| {});
+    beside_unmounted_disks(false, |world| world.share(B, "v"));
+    beside_unmounted_disks(false, |world| {
+        world.open_reader(B, "v");
+        let (offset, length) = (0, 4096);
+        let read = stonework_volume::Request::Read { offset, length };
+        world.request(B, "v", read).detach();
+    });
+}

@@ -115,3 +115,28 @@ fn a_holder_reads_on_when_two_dead_members_are_replaced_after_a_managers_start()
     world.start(0);
     world.run_until(|world| !world.log_of("v").contains(&1));
 }
+
+#[test]
+fn a_writer_that_comes_and_goes_beside_two_dead_servers_leaves_the_volume_readable() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    for is_writer in [true, false, true, true] {
+        world.detach("v");
+        match is_writer {
+            true => world.share(B, "v"),
+            false => world.open_reader(B, "v"),
+        }
+        check(&mut world);
+    }
+
+    let (offset, data) = (0, vec![2; 4096].into());
+    let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.run(60 * SECOND);
+    check(&mut world);
+    world.start(0);
+    world.wait_for(write).unwrap();
+    assert!(world.record("v").log.sharing.is_none());
+    crate::clones::check(&mut world, B, "v", &[2]);
+}

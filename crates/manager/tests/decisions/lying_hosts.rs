@@ -199,7 +199,6 @@ fn a_holders_litter_does_not_hold_up_a_rebuild() {
 }
 
 #[test]
-#[should_panic(expected = "the sharer gets nothing done")]
 fn a_distant_sharer_writes_beside_a_reader_that_has_each_log_closed() {
     let mut world = World::new(6);
     world.create("v", 4 * MIB).unwrap();

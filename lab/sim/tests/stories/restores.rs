@@ -63,11 +63,12 @@ fn a_restored_manager_does_not_make_do_with_four_answers() {
 }
 
 #[test]
-fn two_sets_of_four_decide_the_next_record_of_a_detached_volume() {
+fn two_sets_of_four_decide_the_next_record_in_a_log_without_room() {
     for (stored, unheard) in [(3, 1..3), (4, 1..4)] {
         Story::tell(|story| {
-            story.takeover();
-            story.step(Action::Release);
+            let reader = story.join(stonework_volume::Role::Reader);
+            story.read(reader, 0);
+            assert_eq!(story.record().log.quota_bytes, 0);
             story.step(Action::Backup);
             story.corrupt(0, Lie::Deny);
             story.delay(Site::Propose, stored..6, |story| story.step(Action::Grow));

@@ -190,7 +190,8 @@ fn a_fetched_entry_needs_no_write_back_only_if_five_members_have_it() {
         let late = story.hold_for(writer, Site::Append, 2..4);
         story.hold(Site::Append, [4, 5]);
         story.write(writer, 0);
-        let fetches = story.hold_for(first, Site::Fetch, 0..6);
+        let fetches = story.hold_for(first, Site::Fetch, 0..4);
+        story.hold_for(first, Site::Fetch, [4, 5]);
         story.read(first, 0);
         story.go(late);
         story.go(fetches);

@@ -108,8 +108,12 @@ fn a_guest_without_a_quorum_does_not_miss_its_own_write_that_a_reader_has_seen()
 fn a_guest_without_a_quorum_does_not_miss_what_its_successor_has_written() {
     Story::tell(|story| {
         let [guest, _] = with_a_reader(story);
+        read_everything(story, guest);
+        story.wait(3);
         story.corrupt(0, Lie::Deny);
-        story.hold_for(guest, Site::Answer, 1..5);
+        story.hold_for(guest, Site::Learn, Story::ALL);
+        story.hold_for(guest, Site::Name, 1..5);
+        story.place_logs_on(6..12);
         story.cut_off([5]);
         let twin = story.world.start_twin(guest).expect("a manager is up");
         for _ in 0..3 {
