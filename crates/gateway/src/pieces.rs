@@ -1,12 +1,16 @@
-//! Tells where a guest's write may have begun, if QEMU has cut it into pieces.
+//! Knows the pieces of a guest's write, which QEMU may cut anew when it repeats that.
 //!
 //! QEMU sends a long write as one request after the other. If a piece fails, `werror=stop` later
 //! [repeats](crate::resends) them all, also those that have succeeded. NBD does not mark them, but each
 //! piece except the last has a known length, and the next begins where it ends.
+//!
+//! QEMU also merges adjacent writes, in other groups each time. Only their data tell such a piece from a new write.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use stonework_client::Request;
+use stonework_map::SECTOR_BYTES;
 use stonework_nbd::MAX_PAYLOAD_BYTES;
 
 /// QEMU encrypts 1 MiB at a time, and cuts anything else to the longest request.
@@ -31,7 +35,7 @@ impl Pieces {
         let start = continued.map(|run| run.start).min();
         let origin = start.map(|it| it.max(bytes.end.saturating_sub(MAX_WRITE_BYTES)));
 
-        if PIECE_BYTES.contains(&(bytes.end - bytes.start)) {
+        if is_whole_piece(bytes) {
             if self.runs.len() == MAX_RUNS {
                 self.runs.pop_front();
             }
@@ -40,4 +44,51 @@ impl Pieces {
         }
         origin
     }
+}
+
+pub(crate) fn is_whole_piece(bytes: &Range<u64>) -> bool {
+    PIECE_BYTES.contains(&(bytes.end - bytes.start))
+}
+
+/// A hash of each of a write's first sectors.
+pub(crate) struct SectorHashes {
+    offset: u64,
+    hashes: Vec<u32>,
+}
+
+impl SectorHashes {
+    /// QEMU merges no trims, so those have none.
+    pub fn of(request: &Request, max_sectors: usize) -> Option<Self> {
+        let Request::Write { offset, data } = request else {
+            return None;
+        };
+        let sectors = data.chunks(SECTOR_BYTES).take(max_sectors);
+        Some(Self {
+            offset: *offset,
+            hashes: sectors.map(hash_of).collect(),
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.hashes.len()
+    }
+
+    /// Whether the request may repeat any of the sectors in `common`, which both writes cover. One that has no hash
+    /// counts as equal. Zeros do not, since new writes have them as well.
+    pub fn may_be_repeated_by(&self, request: &Request, common: Range<u64>) -> bool {
+        let Request::Write { offset, data } = request else {
+            return false;
+        };
+        common.step_by(SECTOR_BYTES).any(|at| {
+            let hash = self.hashes.get((at - self.offset) as usize / SECTOR_BYTES);
+            let start = (at - offset) as usize;
+            let sector = data.get(start..start + SECTOR_BYTES);
+            (hash.zip(sector))
+                .is_none_or(|(&hash, it)| it != [0; SECTOR_BYTES] && hash == hash_of(it))
+        })
+    }
+}
+
+fn hash_of(sector: &[u8]) -> u32 {
+    bytes::Buf::get_u32(&mut &blake3::hash(sector).as_bytes()[..])
 }

@@ -20,10 +20,10 @@
 //!
 //! A client that repeats a refused write normally means a new one. But a QEMU with `werror=stop`
 //! hides the error from its guest: it stops, flushes, and sends a third copy when it is continued. So
-//! a refusal that a flush has followed *stands*. QEMU may merge or cut the third copy anew, and begins it
-//! with the [pieces](crate::pieces) that had succeeded. So any write that overlaps those bytes or those
-//! pieces is refused too. That ends when the client reads the refused bytes, which no guest does while it
-//! awaits the write.
+//! a refusal that a flush has followed *stands*, and the next write of those bytes is refused too, even
+//! if it has been merged with its neighbours. So are its [pieces](crate::pieces): an overlapping write that
+//! has some of its data, and the whole pieces that had succeeded before it. That ends when the client reads
+//! the refused bytes or writes others over a part of them, which no guest does while it awaits the write.
 //!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
@@ -36,7 +36,7 @@ use std::time::{Duration, Instant};
 use stonework_client::Request;
 
 use crate::ledger::{Fingerprint, Ledger, Receipt, overlap};
-use crate::pieces::Pieces;
+use crate::pieces::{Pieces, SectorHashes, is_whole_piece};
 use crate::socket::{Delivery, Socket};
 
 /// Some clients never use a cookie again. Such a client is taken to have a reply once this many later
@@ -45,6 +45,9 @@ const MAX_ANSWERED_WRITES: u64 = 256;
 
 /// QEMU stops its guest before that has made this many writes since a refusal.
 const MAX_WRITES_AFTER_REFUSAL: u64 = 1024;
+
+/// How many sectors of one connection's refused writes have their hashes kept.
+const MAX_HASHED_SECTORS: usize = 16 << 10;
 
 /// The kernel does not announce that a reply has been taken, so a connection looks at intervals.
 const MIN_RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -89,13 +92,19 @@ struct Refusal {
     bytes: Range<u64>,
     /// Where the guest's write may have begun.
     origin: u64,
+    sectors: Option<SectorHashes>,
     stands: bool,
 }
 
 impl Refusal {
     /// Whether this stands, and a write of these bytes may repeat some of the guest's.
-    fn forbids(&self, bytes: &Range<u64>) -> bool {
-        self.stands && overlap(&(self.origin..self.bytes.end), bytes)
+    fn forbids(&self, bytes: &Range<u64>, request: &Request) -> bool {
+        let common = self.bytes.start.max(bytes.start)..self.bytes.end.min(bytes.end);
+        let earlier = self.origin..self.bytes.start;
+        self.stands
+            && (common == self.bytes
+                || is_whole_piece(bytes) && !earlier.is_empty() && overlap(&earlier, bytes)
+                || (self.sectors.as_ref()).is_some_and(|it| it.may_be_repeated_by(request, common)))
     }
 }
 
@@ -190,7 +199,7 @@ impl ResendGuard {
             sent_bytes: None,
         });
 
-        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes));
+        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes, request));
         let is_new = missing.is_empty() && equal.is_none() && !is_forbidden && !is_leftover;
         self.end_refusals(|it| {
             it.number + MAX_WRITES_AFTER_REFUSAL < number
@@ -200,7 +209,10 @@ impl ResendGuard {
         if is_new {
             return Poll::Ready(Ok(()));
         }
+        let hashes = self.refusals.iter().flat_map(|it| &it.sectors);
+        let spare_sectors = MAX_HASHED_SECTORS - hashes.map(SectorHashes::len).sum::<usize>();
         self.refusals.push(Refusal {
+            sectors: SectorHashes::of(request, spare_sectors),
             number,
             bytes: bytes.clone(),
             origin: origin.unwrap_or(bytes.start),
@@ -515,30 +527,32 @@ mod tests {
     }
 
     #[test]
-    fn a_third_copy_is_refused_however_it_is_cut() {
+    fn a_third_copy_is_refused_however_it_is_cut_and_a_smaller_new_write_is_made() {
         const MIB: u64 = 1 << 20;
+        let fill = |client: &mut ResendGuard, offset: u64, length: u64, byte: u8| {
+            let data = vec![byte; length as usize].into();
+            let request = Request::Write { offset, data };
+            client.handle_request(1);
+            let verdict = client.admit(1, &request.bytes(), &request, &mut None);
+            client.handle_reply(1);
+            matches!(verdict, Poll::Ready(Ok(())))
+        };
         let host = Host::new();
         let mut old = connect(&host.start_gateway(BOOT));
-        for bytes in [
-            0..MIB,
-            2 * MIB..3 * MIB,
-            3 * MIB..4 * MIB,
-            4 * MIB..4 * MIB + 9,
-        ] {
-            old.handle_request(1);
-            assert!(admit(&mut old, 1, bytes, "x"));
-            old.handle_reply(1);
+        for (mib, length) in [(0, MIB), (2, MIB), (3, MIB), (4, 8192)] {
+            assert!(fill(&mut old, mib * MIB, length, 1));
         }
         drop(old);
 
         let mut qemu = connect(&host.start_gateway(BOOT));
-        assert!(!admit(&mut qemu, 1, 4 * MIB..4 * MIB + 9, "x"));
+        assert!(!fill(&mut qemu, 4 * MIB, 8192, 1));
         qemu.handle_flush();
         assert!(
-            !write(&mut qemu, 2, 4 * MIB + 8) && !write(&mut qemu, 2, 2 * MIB),
+            !fill(&mut qemu, 4 * MIB + 4096, 8192, 1) && !fill(&mut qemu, 2 * MIB, MIB, 1),
             "a promise is broken: a write took effect twice"
         );
-        assert!(write(&mut qemu, 2, 0) && write(&mut qemu, 2, 4 * MIB + 9));
+        assert!(fill(&mut qemu, 0, MIB, 1) && fill(&mut qemu, 3 * MIB, 512, 1));
+        assert!(fill(&mut qemu, 4 * MIB, 512, 2) && fill(&mut qemu, 4 * MIB, 8192, 3));
     }
 
     #[test]
