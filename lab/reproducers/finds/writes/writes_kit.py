@@ -122,7 +122,8 @@ class Guest:
         return answer[2:].strip()
 
     def ask(self, command: str) -> dict:
-        print(json.dumps({"execute": command}), file=self.monitor, flush=True)
+        # A write to the file would drop the events that it has read ahead, and may leave half of one.
+        self.monitor_socket.sendall(json.dumps({"execute": command}).encode() + b"\n")
         return next(it["return"] for it in map(json.loads, self.monitor) if "return" in it)
 
     def poke(self, address: int, data: bytes) -> None:
