@@ -369,3 +369,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2646](2646-a-write-in-parts-that-had-changed-nothing-got-eio.md) | A write in parts that had changed nothing got EIO |
 | [2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md) | A stall of 20 s gives a TCP sharer EIO |
 | [2669](2669-a-restore-forgets-a-revocation-behind-a-trace.md) | A restore forgets a revocation behind a trace |
+| [2602](2602-a-sharers-large-write-starves-behind-its-small-ones.md) | A sharer's large write starves behind its small ones |

@@ -610,6 +610,7 @@ impl State {
         progress: Progress,
     ) -> Result<Reply, Error> {
         let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), progress.is_patient());
+        let rank = self.sharer.seniority.arrive();
         while let Some((Range { start, end }, data)) = left.pop_front() {
             match progress.between_effects(self.way()).await? {
                 Way::Sole(holder) => {
@@ -631,11 +632,21 @@ impl State {
                     left.push_front((start..end, data));
                     self.sharer.retire(&log).await;
                 }
+                Way::Shared(_) if rank.must_wait() => {
+                    left.push_front((start..end, data));
+                    progress.between_effects(rank.turn()).await?;
+                }
                 Way::Shared(log) => {
                     let sectors = start / SECTOR..end / SECTOR;
                     let rest = self
                         .sharer
-                        .change(&log, Change { sectors, data }, &mut has_retired, &progress)
+                        .change(
+                            &log,
+                            Change { sectors, data },
+                            &mut has_retired,
+                            &rank,
+                            &progress,
+                        )
                         .await?;
                     let in_bytes =
                         |it: Change| (it.sectors.start * SECTOR..it.sectors.end * SECTOR, it.data);

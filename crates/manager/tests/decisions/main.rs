@@ -27,6 +27,7 @@ mod manager_snapshots;
 mod membership;
 mod neighbours;
 mod new_volumes;
+mod overtaking;
 mod pins_after_restores;
 mod pins_on_full_disks;
 mod racks;

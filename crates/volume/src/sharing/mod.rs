@@ -11,6 +11,7 @@
 
 mod overlay;
 pub mod room;
+mod seniority;
 mod sharer;
 
 pub use overlay::replay;

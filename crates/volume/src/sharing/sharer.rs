@@ -20,6 +20,7 @@ use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
+use super::seniority::{Rank, Seniority};
 use crate::commit::Committer;
 use crate::extents::{Extent, Extents, Place};
 use crate::garbage::live_blocks;
@@ -76,6 +77,7 @@ pub struct Sharer {
     /// serves all the changes that wait.
     petitions: Cell<u64>,
     answered_petition: Mutex<u64>,
+    pub seniority: Seniority,
     counters: RefCell<Counters>,
 }
 
@@ -123,6 +125,7 @@ impl Sharer {
             trimmed: Signal::default(),
             petitions: Cell::new(0),
             answered_petition: Mutex::new(0),
+            seniority: Seniority::default(),
             counters: RefCell::default(),
         }
     }
@@ -268,6 +271,7 @@ impl Sharer {
         log: &SharedLog,
         change: Change,
         has_retired: &mut bool,
+        rank: &Rank<'_>,
         progress: &Progress,
     ) -> Result<Vec<Change>, Error> {
         // A holder that began during the first round would discard the stamps that the second needs.
@@ -288,6 +292,7 @@ impl Sharer {
             Room::Enough => {}
             Room::Needless => return Ok(Vec::new()),
             Room::Lacking { may_fail } => {
+                rank.give_way();
                 if std::mem::replace(has_retired, true) && may_fail {
                     self.await_spare_space(log, progress).await?;
                 }
@@ -336,6 +341,9 @@ impl Sharer {
             self.trimmed.notify();
         }
         let left: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>()?;
+        if left.iter().any(Option::is_some) {
+            rank.note_setback();
+        }
         Ok(left.into_iter().flatten().chain(rest).collect())
     }
 
