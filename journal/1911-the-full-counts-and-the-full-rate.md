@@ -41,7 +41,7 @@ The changes between two runs were not measured apart.
 | 16dfd0b0 | 64 of 96 in 780 s | 284 |
 | with the fixes of [2524](2524-volumes-never-open-after-their-gateways-crash.md) and [2521](2521-busy-guests-reads-starve.md) | all, the last after 182 s | 0 |
 
-With those fixes, `stonework-lab fleet` also ran `+outage` on 48 servers, 900 hosts and 7,200 volumes, on six cores that other work shared. Every call ended, the longest after 139 s, and nobody was deposed.
+With those fixes, `stonework-lab fleet` also ran `+outage` on 48 servers, 900 hosts and 7,200 volumes, on six cores that other work shared. Every call ended, the longest after 139 s, and nobody was deposed. 16dfd0b0 recovered there too, with 253 s and 920 deposed, but under another load of the machine.
 An earlier run on four cores left 12,585 calls unanswered, with 1,317 holders deposed. Its clients had reached their limit of 20,000 descriptors, so it does not tell whether a fleet that short of CPU recovers.
 
 **The full counts have not been run again,** so the bug stays open. There the hosts ran on and needed no close, so these fixes may not be its cure.
