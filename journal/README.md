@@ -370,3 +370,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md) | A stall of 20 s gives a TCP sharer EIO |
 | [2669](2669-a-restore-forgets-a-revocation-behind-a-trace.md) | A restore forgets a revocation behind a trace |
 | [2602](2602-a-sharers-large-write-starves-behind-its-small-ones.md) | A sharer's large write starves behind its small ones |
+| [2626](2626-a-guests-reads-stopped-when-servers-returned.md) | A guest's reads stopped when servers returned while no manager ran |
+| [2627](2627-a-guest-that-took-over-beside-a-reader-reads-nothing.md) | A guest that took over beside a reader reads nothing beside 2f dead servers |
+| [2628](2628-a-new-epoch-of-grants-stops-a-guests-reads.md) | A new epoch of grants stops a guest's reads beside 2f dead servers |
+| [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |

@@ -414,7 +414,14 @@ impl State {
             self.sharer.run(&self.watchdog).await
         };
         let has_company = self.changed().until(|| !self.wants_sole());
-        first(first(self.manager.reach_quorums(), has_company), read).await;
+        let may_open = async {
+            self.manager.reach_quorums().await;
+            // Reads stop until a manager has recorded the opening.
+            if self.only_reads.get() {
+                self.manager.insist(Petition::Refresh).await;
+            }
+        };
+        first(first(may_open, has_company), read).await;
         self.only_reads.set(false);
         self.changed().notify();
     }
