@@ -375,3 +375,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2628](2628-a-new-epoch-of-grants-stops-a-guests-reads.md) | A new epoch of grants stops a guest's reads beside 2f dead servers |
 | [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |
 | [2706](2706-a-disk-that-was-rebuilt-still-counted-as-blank.md) | A disk that was rebuilt still counted as blank |
+| [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
