@@ -376,3 +376,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |
 | [2706](2706-a-disk-that-was-rebuilt-still-counted-as-blank.md) | A disk that was rebuilt still counted as blank |
 | [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
+| [2688](2688-rebuilt-disks-still-count-as-blank.md) | Rebuilt disks still count as blank after `--wait-ok` |

@@ -231,6 +231,7 @@ impl Manager {
             }
             ListServers => return Ok(Reply::Servers(self.views().servers())),
             CanStop { servers, within_ms } => {
+                liveness.review_blank_disks(registry);
                 return servers::blockers_of_stopping(registry, liveness, &servers, within_ms)
                     .map(Reply::Blockers);
             }
@@ -349,6 +350,8 @@ impl Manager {
         if self.liveness.take_answered_check(&self.registry) {
             self.handle_answered_check();
         }
+        // An admin who is told that all is well may replace the next disk before the next tick.
+        self.liveness.review_blank_disks(&mut self.registry);
         // Between the end of one move and the start of the next, a drain would seem to be over.
         if self.planner.plan_at().is_some() {
             self.plan();

@@ -132,3 +132,20 @@ fn a_check_covers_a_close_that_ends_before_its_first_answer() {
         world.run(SECOND);
     }
 }
+
+/// The admin replaces each disk as soon as the last check has passed.
+#[test]
+fn a_disk_that_has_passed_a_check_counts_as_blank_no_more() {
+    let mut world = with_missed_write();
+    for index in 0..6 {
+        world.wipe(index);
+        let check = world.start_check();
+        let deadline = world.now + 60 * SECOND;
+        while let status = world.status_since(check)
+            && status.health != Health::Ok
+        {
+            assert!(world.now < deadline, "{:?}", status.reasons);
+            world.run(SECOND / 1000);
+        }
+    }
+}
