@@ -377,3 +377,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2706](2706-a-disk-that-was-rebuilt-still-counted-as-blank.md) | A disk that was rebuilt still counted as blank |
 | [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
 | [2688](2688-rebuilt-disks-still-count-as-blank.md) | Rebuilt disks still count as blank after `--wait-ok` |
+| [2670](2670-a-salvage-succeeds-for-a-deleted-namesake.md) | A salvage succeeds for a deleted namesake |
+| [2671](2671-a-failed-renaming-takes-effect-after-a-rollback-and-a-restore.md) | A failed renaming takes effect after a rollback and a restore |
+| [2672](2672-a-deleted-image-cannot-be-salvaged-by-its-name-after-a-restore.md) | A deleted image cannot be salvaged by its name after a restore |
+| [2673](2673-a-failed-detach-stops-a-guest-in-a-later-restore.md) | A failed detach stops a guest in a later restore |

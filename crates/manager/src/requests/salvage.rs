@@ -26,11 +26,11 @@ pub(crate) fn salvage(
     }
 
     // A restored manager cannot relearn the volume from such a log either, so this does not wait for that.
-    // A deletion needs the log too, and has taken the name away. Such a volume goes first, since it has nothing to lose.
+    // A deletion needs the log too, and has taken the name away. Such a volume is meant only if no live one is lost.
     let urgency = |&id: &VolumeId| {
         let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
         let is_lost = missing_members(registry, liveness, volume).len() > volume.code.faults();
-        (is_lost, entry.is_deleted)
+        (is_lost, !entry.is_deleted)
     };
     let bearer = registry.bearers_of(name).max_by_key(urgency);
     let id = bearer.map_or_else(|| registry.find_volume(name), Ok)?;

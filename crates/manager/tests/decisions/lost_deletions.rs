@@ -1,6 +1,6 @@
 //! A deleted volume needs its log until it is gone, so it may need a salvage.
 
-use stonework_control::message::AdminRequest;
+use stonework_control::message::{AdminRequest, Reply};
 
 use crate::clones::{clone, with_image};
 use crate::world::*;
@@ -61,4 +61,22 @@ fn an_image_that_was_deleted_before_its_clone_can_be_salvaged() {
     salvage(&mut world, "image");
     await_deletions(&mut world);
     world.wait_ok();
+}
+
+#[test]
+fn a_salvage_means_the_live_volume_before_its_deleted_namesake() {
+    let mut world = with_image(World::new(6), 1);
+    clone(&mut world, "image@1", "c").unwrap();
+    delete(&mut world, "image");
+    world.wait_ok();
+    world.create("image", MIB).unwrap();
+    world.wait_ok();
+    (0..3).for_each(|index| world.wipe(index));
+    world.restart_manager();
+    world.run(5 * SECOND);
+
+    let (name, force) = ("image".into(), true);
+    let reply = world.admin(AdminRequest::SalvageVolume { name, force });
+    let live = world.view("image").id;
+    assert!(matches!(reply, Ok(Reply::Volume(it)) if it.id == live));
 }
