@@ -1,8 +1,8 @@
 //! Hands each admin's request to the part that has its rule, at most once.
 
 use stonework_control::message::{AdminRequest, Reply, Response, Stamp};
-use stonework_control::{Health, Placement, Purpose, SnapshotName, TokenSecret};
-use stonework_map::{PublicKey, ServerId};
+use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret};
+use stonework_map::PublicKey;
 
 use super::Manager;
 use crate::audit::{act_as, audit, count_lines};
@@ -359,15 +359,7 @@ impl Manager {
         if let Some(findings) = self.registry.scrub_findings(|it| self.liveness[it].is_up()) {
             self.shown_findings = findings;
         }
-        let status = self.health(check > 0).status();
-        // The admin may now replace the next disk, before any tick has seen the last one in sync.
-        if check > 0 && status.health == Health::Ok {
-            let is_blank = |it: &ServerId| self.registry.servers[it].has_blank_disk;
-            for server in Vec::from_iter(self.liveness.servers().filter(is_blank)) {
-                self.registry.set_blank_disk(server, false);
-            }
-        }
-        Reply::Status(Box::new(status))
+        Reply::Status(Box::new(self.health(check > 0).status()))
     }
 
     /// An admin is about to be told that any 2f servers can be spared. That is false while a member lacks

@@ -490,20 +490,3 @@ fn a_disk_that_is_put_back_after_a_restore_is_silent_on_the_logs_of_its_stand_in
     world.detach("v");
     assert_the_close_waits(&mut world);
 }
-
-#[test]
-fn a_disk_that_has_passed_a_check_is_not_taken_for_blank() {
-    let mut world = World::with_volume(6);
-    world.commit(A, "v");
-    world.wipe(0);
-    world.wait_ok();
-
-    world.kill(1);
-    world.wipe(2);
-    world.run(5 * SECOND);
-    let reasons = world.status_since(0).reasons;
-    assert!(
-        !reasons.iter().any(|it| it.contains("has a blank disk")),
-        "{reasons:?}"
-    );
-}
