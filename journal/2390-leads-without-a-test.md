@@ -17,5 +17,14 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | `upgrade` waits for ever for an old volume whose export stalls, and so holds up the rest. | 2348 |
 | On very slow disks, `RECLAIMING_PATIENCE` may refuse writes as full while another volume's first cleaning is still under way. A new volume's introduction begins anew every 10 s. | 2524 |
 | Seen once: `powerfs` ended in a power cut of 12 servers with 120 GiB of volumes. It took 13 GB of memory in a smaller run, probably for its entry of each allocated page. | 1911 |
+| Seen once: after a power cut with four unmounted disks, `status` names neither the mounts nor `resume --force`. | 2660 |
+| Seen once each: a restore, or a move of `data_dir`, fails a running `import --create` at its end. | 2347 |
+| Seen: sharers' writes that wait for room make `status` call every volume of their gateways unavailable. | 2440 |
+| `manager confirm NAME=ID` also succeeds with the id of a deleted namesake. | 2667 |
+| Seen: a repeated CSI clone gets `ALREADY_EXISTS` once an admin has flattened it. | 2530 |
+| Seen once: on a snapshot of the manager, a former tenant's host that is cut off still reads its old snapshot. | 2525 |
+| Seen, and not traced: four EIOs on sharers' writes and trims under random faults. The checker may have miscounted. | 2043 |
+| A TCP sharer that disconnects cleanly and exits keeps its waiting write alive for 20 s. | 2641 |
+| A wide volume that is created just after a drain was accepted may strand that drain. | 2512 |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).

@@ -381,3 +381,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2671](2671-a-failed-renaming-takes-effect-after-a-rollback-and-a-restore.md) | A failed renaming takes effect after a rollback and a restore |
 | [2672](2672-a-deleted-image-cannot-be-salvaged-by-its-name-after-a-restore.md) | A deleted image cannot be salvaged by its name after a restore |
 | [2673](2673-a-failed-detach-stops-a-guest-in-a-later-restore.md) | A failed detach stops a guest in a later restore |
+| [2706](2706-a-grown-volume-gets-enospc-beside-empty-servers.md) | A grown volume gets ENOSPC beside empty servers |
