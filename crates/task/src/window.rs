@@ -58,7 +58,13 @@ impl Lane {
     /// Waits for room. The read has its place in the queue from this call on.
     pub fn take(self: &Rc<Self>, bytes: usize) -> impl Future<Output = Room> + Unpin + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.waiting.borrow_mut().push_back((bytes, sender));
+        let mut waiting = self.waiting.borrow_mut();
+        // Reads that have been cancelled would pile up behind one that waits for long.
+        if waiting.len() == waiting.capacity() {
+            waiting.retain(|(_, sender)| !sender.is_canceled());
+        }
+        waiting.push_back((bytes, sender));
+        drop(waiting);
         self.admit();
         receiver.map(|room| room.expect("the room that a read waits for keeps its lane"))
     }
@@ -121,6 +127,8 @@ mod tests {
         let [mut cancelled, mut next] = [60, 1].map(|bytes| stalled.take(bytes));
         assert!((&mut cancelled).now_or_never().is_none() && (&mut next).now_or_never().is_none());
         assert!(!held[0].grow_to(26));
+        (0..1000).for_each(|_| drop(stalled.take(1)));
+        assert!(stalled.waiting.borrow().len() < 10);
 
         let mut lone = healthy.take(200).now_or_never().unwrap();
         assert!(lone.grow_to(300) && healthy.take(1).now_or_never().is_none());
