@@ -26,5 +26,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | Seen, and not traced: four EIOs on sharers' writes and trims under random faults. The checker may have miscounted. | 2043 |
 | A TCP sharer that disconnects cleanly and exits keeps its waiting write alive for 20 s. | 2641 |
 | A wide volume that is created just after a drain was accepted may strand that drain. | 2512 |
+| While some blank disks wait for admission, those of their group that are admitted already keep a new log away too. | 2624 |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).

@@ -374,6 +374,9 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2627](2627-a-guest-that-took-over-beside-a-reader-reads-nothing.md) | A guest that took over beside a reader reads nothing beside 2f dead servers |
 | [2628](2628-a-new-epoch-of-grants-stops-a-guests-reads.md) | A new epoch of grants stops a guest's reads beside 2f dead servers |
 | [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |
+| [2630](2630-old-answers-passed-for-a-quorum.md) | Old answers passed for a quorum |
+| [2631](2631-import-diff-failed-beside-two-paused-servers.md) | `import-diff` failed beside two paused servers |
+| [2632](2632-a-rollback-after-an-export-leaves-a-volume-unreadable.md) | A rollback after an export beside 2f dead servers leaves the volume unreadable |
 | [2706](2706-a-disk-that-was-rebuilt-still-counted-as-blank.md) | A disk that was rebuilt still counted as blank |
 | [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
 | [2688](2688-rebuilt-disks-still-count-as-blank.md) | Rebuilt disks still count as blank after `--wait-ok` |

@@ -590,6 +590,12 @@ impl State {
                 Way::Sole(holder) => {
                     Some(holder.call(request.clone()).await).filter(|it| *it != Err(Error::Fenced))
                 }
+                Way::Shared(_)
+                    if self.only_reads.get() && matches!(request, Request::Difference { .. }) =>
+                {
+                    self.changed().until(|| !self.only_reads.get()).await;
+                    None
+                }
                 Way::Shared(log) => {
                     let look = async {
                         match request {

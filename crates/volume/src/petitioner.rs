@@ -18,6 +18,9 @@ use stonework_wire::{Body, Priority};
 
 use crate::{Error, Tuning};
 
+/// A repeated round may take this long, and then twice as long each time, since the servers may only be slow.
+const SLOW_ROUND: Duration = Duration::from_secs(5);
+
 /// The pauses between the attempts at one thing, which double.
 pub struct Backoff {
     context: Context,
@@ -213,7 +216,8 @@ impl Petitioner {
     /// end without those. The manager takes seconds to miss a server, so its demand is no proof that they run.
     pub async fn reach_quorums(&self) {
         mutant!(leaves_without_quorums => return);
-        let session = &self.session;
+        // The first servers to answer may have died before the last one came back, so a slow round is repeated.
+        let (session, mut max_age) = (&self.session, self.tuning.patience);
         loop {
             let known = session.credentials();
             let members = known.volume.log.members.iter().map(|it| it.server);
@@ -225,8 +229,12 @@ impl Petitioner {
                     || session.credentials().groups != known.groups
             };
             let outdated = session.changed().until(is_outdated).map(|()| false);
+            let began = session.context().now();
             if first(join(log, groups).map(|_| true), outdated).await {
-                return;
+                if session.context().now() - began <= max_age {
+                    return;
+                }
+                max_age = (max_age * 2).max(SLOW_ROUND);
             }
         }
     }

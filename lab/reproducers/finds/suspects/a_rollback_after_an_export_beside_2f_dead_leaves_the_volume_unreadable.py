@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""Two of six servers are dead. An admin exports a cleanly detached volume, and then rolls it back to a snapshot.
+The rollback does not end, and nobody can read the volume any more (P19).
+
+With `control`, there is no export.
+"""
+
+from rig import M, Nbd, say
+from suspects_kit import IS_CONTROL, Site, block, main
+
+OLD, NEW = block("old"), block("new")
+
+
+def case():
+    with Site(gateways=2, capacity=[100 * M] * 6) as c:
+        export = ["volume", "export", "v", f"{c.d}/v.raw", "--overwrite"]
+        guest = Nbd(c.volume("v", "16M"))
+        assert not guest.write(0, OLD)
+        c.sh("snap", "create", "v@a")
+        assert not guest.write(0, NEW)
+        c.sh("volume", "detach", "v")
+        c.wait(lambda: c.run(*export)[0] == 0)
+        c.wait_ok()
+        c.kill("s4")
+        c.kill("s5")
+        c.wait(lambda: len(c.servers_up()) == 4)
+
+        if not IS_CONTROL:
+            c.sh(*export)
+        say("rollback:", *c.run("snap", "rollback", "v@a", timeout=20))
+        code, said = c.run("volume", "attach", "v", "--node", "g1", "--mode", "read-only", "--wait", 10)
+        if code:
+            return f"the detached volume can no longer be read: {said.splitlines()[-2]}"
+        assert Nbd(said.split()[0], timeout=20).read(0, 4096) == OLD
+
+
+main(case)
