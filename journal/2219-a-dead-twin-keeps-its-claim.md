@@ -11,6 +11,6 @@ So the steward deposes the dead twin as it does any silent holder, and the first
 
 **Cost.** The volume comes back only after `holder_grace_seconds`.
 
-**What remains, by reading.** A volume in shared mode has no holder to depose, and a manager that has restarted does not know that the attachment was served. Both still need a restart of the first gateway.
+**What remains.** A volume in shared mode has no holder to depose, and a manager that has restarted does not know that the attachment was served. Both still need a restart of the first gateway.
 
-**Test.** `lab/reproducers/twin_that_died.py`.
+**Test.** `lab/reproducers/twin_that_died.py`, which is expected to fail with `restart`. The shared case rests on reading.

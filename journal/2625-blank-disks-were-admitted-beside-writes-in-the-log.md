@@ -1,6 +1,6 @@
 # 2625: Blank disks were admitted beside writes that were only in the log
 
-**Found by** the fixer of [2624](2624-new-logs-were-made-on-blank-disks.md), a model, whose script still failed after that fix.
+**Found by** a model, when the script of [2624](2624-new-logs-were-made-on-blank-disks.md) still failed after that fix.
 
 **How it showed.** Three servers started without their disks just after a new volume's first write. With the true disks back, they never finished rebuilding, and the write could not be read (P1, P67).
 

@@ -2,7 +2,7 @@
 """A second gateway is started with the first one's key by mistake, takes its volume, and is killed.
 
 The volume is still attached to the first gateway, which must serve it again. With `stopped`, the twin ends cleanly,
-which is the control.
+which is the control. With `restart`, the manager restarts as the twin dies.
 """
 
 from rig import *
@@ -29,6 +29,9 @@ with Cluster(gateways=2, tcp=True, direct=True, capacity=[256 * M] * 6) as c:
     assert Nbd(c.start_twin(uri)).write(0, b"B" * 4096) == 0
     c.wait(lambda: "volume guest is closed" in c.log("g0"))
     c.p["g1"].send_signal(signal.SIGTERM if "stopped" in sys.argv else signal.SIGKILL)
+    if "restart" in sys.argv:
+        c.kill("manager")
+        c.start("manager")
 
     end = time.time() + PATIENCE_SECONDS
     while not (is_back := is_served(uri)) and time.time() < end:
