@@ -28,7 +28,7 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A wide volume that is created just after a drain was accepted may strand that drain. | 2512 |
 | While some blank disks wait for admission, those of their group that are admitted already keep a new log away too. | 2624 |
 | Seen: at 512 MiB, large reads got no whole answer for 30 to 60 s beside another connection's 300 small ones. A simpler script did not show it. | 2322 |
-| Each shared volume may have one read of any size beyond the window for answers. The steward's closes have no such window. | 2320 |
+| The steward's closes have no window for their answers. | 2320 |
 | A snapshot's closed attachment may get a live holder on its node deposed. | 2219 |
 | A change of mode waits for a manager after its quorums have answered, so those answers may be old. | 2308 |
 
