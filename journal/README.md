@@ -331,8 +331,22 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2533](2533-the-removal-of-an-images-server-never-ends.md) | The removal of an image's server never ends |
 | [2534](2534-the-manager-does-not-start-and-needs-its-back-up.md) | The manager does not start, and needs its back-up |
 | [2680](2680-ok-while-a-programs-calls-hang.md) | The health is `ok` while the calls of a program that uses the library hang |
-| [2681](2681-small-things-for-the-operator.md) | Small things that misled an operator |
-| [2682](2682-five-bugs-of-the-first-engine.md) | Five bugs of the first engine, tried on the second |
+| [2681](2681-init-failed-after-the-loss-of-the-admins-key.md) | `init` failed after the loss of the admin's key |
+| [2860](2860-a-change-of-key-undid-the-operators-chgrp.md) | A change of key undid the operator's `chgrp` |
+| [2861](2861-an-export-changed-its-files-owner-and-mode.md) | An export changed its file's owner and mode |
+| [2862](2862-an-export-to-the-standard-output-was-not-sparse.md) | An export to the standard output was not sparse |
+| [2863](2863-a-key-file-with-spaces-passed-for-another-releases.md) | A key file with spaces passed for another release's |
+| [2864](2864-the-packages-pages-linked-to-files-that-it-lacks.md) | The package's pages linked to files that it lacks |
+| [2865](2865-a-deleted-snapshot-counted-towards-the-limit.md) | A deleted snapshot counted towards the limit |
+| [2866](2866-a-flattenings-progress-fell-to-zero-on-another-host.md) | A flattening's progress fell to zero on another host |
+| [2867](2867-the-hint-for-a-full-etcd-named-a-command-that-fails.md) | The hint for a full etcd named a command that fails |
+| [2868](2868-qemu-refused-the-uri-that-attach-prints.md) | QEMU refused the URI that `attach` prints |
+| [2869](2869-upgrading-did-not-say-how-a-host-runs-both-gateways.md) | UPGRADING did not say how a host runs both gateways |
+| [2682](2682-no-member-of-a-hosts-old-record-is-left.md) | No member of a host's old record is left |
+| [2870](2870-a-scrub-repeats-old-findings.md) | A scrub repeats old findings |
+| [2871](2871-servers-waited-for-a-manager-that-had-died.md) | Servers waited for a manager that had died |
+| [2872](2872-a-slow-server-did-not-get-in-sync.md) | A slow server did not get in sync |
+| [2873](2873-a-liar-took-a-name-for-good.md) | A liar took a name for good |
 | [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
 | [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |
 | [2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) | Blank disks vote after a start on a snapshot with a slow clock |
