@@ -15,8 +15,9 @@ DATA = pattern("data", 4096)
 def play():
     with SlowCluster(gateways=2) as c:
         uri = c.volume("v", "16M")
-        assert not Nbd(uri).write(0, DATA)
         c.sh("status", "--wait-ok", 60)
+        # The write comes last, since it must still be in the log: a change of logs would commit it.
+        assert not Nbd(uri).write(0, DATA)
         c.disks("lag", 45_000_000, "s4", "s5")
         assert Nbd(uri).read(0, 4096) == DATA
 
