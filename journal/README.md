@@ -401,3 +401,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2706](2706-a-grown-volume-gets-enospc-beside-empty-servers.md) | A grown volume gets ENOSPC beside empty servers |
 | [2707](2707-large-reads-of-overlapping-entries-take-a-gateway-past-its-memory.md) | Large reads of overlapping entries take a gateway past its memory |
 | [2880](2880-an-expected-failure-held-by-chance.md) | An expected failure held by chance |
+| [2800](2800-torture-took-any-new-log-for-a-detach.md) | Torture took any new log for a detach in force |

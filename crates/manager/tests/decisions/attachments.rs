@@ -159,6 +159,37 @@ fn a_fence_holds_only_when_too_few_members_are_left_for_a_write() {
 }
 
 #[test]
+fn a_detach_amid_a_close_is_answered_before_it_is_confirmed_and_then_voids_the_grant() {
+    for pause in (0..).map(|steps| steps * SECOND / 5) {
+        let mut world = World::new(6);
+        world.create("v", MIB).unwrap();
+        for host in [A, B] {
+            world.share(host, "v");
+        }
+        let (offset, data) = (0, vec![1; 4096].into());
+        let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+        world.wait_for(write).unwrap();
+        let (leaver, log) = (world.find(B, "v").unwrap(), world.record("v").log.id);
+        let grant = leaver.credentials.grant.unwrap().claim().clone();
+
+        (world.servers.iter_mut()).for_each(|server| server.disk_delay = SECOND / 5);
+        (world.petition(B, &leaver.attachment, Petition::Retire(log))).unwrap();
+        world.run(pause);
+        let was_closed = world.record("v").log.id != log;
+        let (volume, node) = ("v".into(), Some("b".into()));
+        world.admin(AdminRequest::Detach { volume, node }).unwrap();
+        assert!(!world.view("v").fence_holds, "{pause:?}");
+
+        world.run_until(|world| world.view("v").fence_holds);
+        assert!(!world.record("v").honours(&grant), "{pause:?}");
+        if was_closed {
+            break;
+        }
+        assert!(pause < 20 * SECOND, "the log is not closed");
+    }
+}
+
+#[test]
 fn a_detach_outlasts_a_restart_and_then_waits_for_q_members() {
     let mut world = World::with_volume(6);
     (0..4).for_each(|index| world.kill(index));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Node, Pending, Reply, Request, Runtime, Volume};
-use stonework_control::load_key;
+use stonework_control::{ManagerClient, load_key};
 use stonework_map::{Access, Credentials, ServerId};
 
 use super::Target;
@@ -17,6 +17,7 @@ use super::Target;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a read is left with its chosen servers. It may need others, for a quorum of a shared log.
 const HEAD_START: Duration = Duration::from_millis(100);
+const FENCE_POLL: Duration = Duration::from_millis(5);
 
 /// A correct client with a shared attachment. Its calls block.
 pub struct HonestClient {
@@ -58,6 +59,20 @@ impl HonestClient {
             _ = self.volume.refresh();
         }
         Ok(())
+    }
+
+    /// Waits as `volume detach` does until the volume's detaches are confirmed, and takes the record that
+    /// the manager then has.
+    pub(super) fn await_fence(&self, admin: &mut ManagerClient, volume: &str) -> Result<()> {
+        let started = Instant::now();
+        while !admin.show_volume(volume)?.fence_holds {
+            ensure!(
+                started.elapsed() < TIMEOUT,
+                "the detach is not confirmed after {TIMEOUT:?}"
+            );
+            std::thread::sleep(FENCE_POLL);
+        }
+        Ok(self.volume.refresh()?)
     }
 
     /// Writes whole sectors, from the start of the block with this number.

@@ -18,8 +18,24 @@ pub(super) fn deposed(sharer: &mut Sharer) -> Result<()> {
     let (plan, old) = (sharer.plan, sharer.host.credentials());
     let late = sharer.sound_draft(&plan.values[1])?;
     let successor = HonestClient::join(sharer.target, "liar-successor", &plan.volume)?;
-    (sharer.target.admin()?).detach(&plan.volume, Some(&sharer.name))?;
-    successor.await_record(|record| record.log.id != old.volume.log.id)?;
+    let revoked = |credentials| Credentials {
+        grant: old.grant.clone(),
+        ..credentials
+    };
+    let (mut admin, before) = (sharer.target.admin()?, successor.credentials());
+    admin.detach(&plan.volume, Some(&sharer.name))?;
+
+    // Logs are closed for other reasons too, so a new one does not show that the detach is in force. Once
+    // that is confirmed, 3f+1 of the 6f members have the fence, and an earlier record convinces only the rest.
+    successor.await_fence(&mut admin, &plan.volume)?;
+    sharer.show(revoked(before));
+    let tellers = read(sharer)?;
+    if tellers.len() >= 3 * sharer.code().faults() {
+        sharer.breach("a read after a confirmed detach", tellers);
+    }
+
+    successor.await_record(|it| it.log.id != old.volume.log.id && !it.log.is_fenced)?;
+    sharer.show(Credentials::clone(&old));
 
     // Only a quorum is sure to have seen the fence. What the other f take can never count.
     let takers = sharer.write(&late)?;
@@ -27,11 +43,7 @@ pub(super) fn deposed(sharer: &mut Sharer) -> Result<()> {
         sharer.breach("an entry of a fenced log", takers);
     }
 
-    let grant = old.grant.clone();
-    sharer.show(Credentials {
-        grant,
-        ..successor.credentials()
-    });
+    sharer.show(revoked(successor.credentials()));
     read_unauthorized(sharer, "a revoked grant")?;
     write_unauthorized(sharer, "a revoked grant")
 }
@@ -123,14 +135,19 @@ fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
 }
 
 fn read_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
+    let tellers = read(sharer)?;
+    sharer.breach(&format!("a read under {under}"), tellers);
+    Ok(())
+}
+
+/// The members of the log, outside the league, that answer a read of the attacked block.
+fn read(sharer: &mut Sharer) -> Result<Vec<ServerId>> {
     let read = sharer.body(Ask::Highest {
         sectors: sharer.block_in(SECTOR_BYTES),
         below: None,
         wants_data: true,
     });
-    let tellers = repliers(sharer, &read, std::iter::repeat(Bytes::new()))?;
-    sharer.breach(&format!("a read under {under}"), tellers);
-    Ok(())
+    repliers(sharer, &read, std::iter::repeat(Bytes::new()))
 }
 
 /// The members of the log, outside the league, that do not refuse.
