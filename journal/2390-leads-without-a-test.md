@@ -4,7 +4,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
-| Seen once: a failed `delete` that 0.2.0's restore had left on a server took effect after the restore of an older back-up. | 2403 |
 | More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
 | Seen: a salvaged volume does not open if the index of its last commit is on fewer than m servers, though m have its older data. | 2666 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |

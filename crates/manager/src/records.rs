@@ -18,9 +18,10 @@
 //! check waits for q members, since only so many are sure to include one that has the proposal.
 //!
 //! A check may miss a proposal that few members have, and a later term may find it, long after its command
-//! has failed. So a recovery *uses up* each volume's next revision, with a record that changes nothing. And a
-//! deletion or a rollback follows a fence of its own, by which any state that lacks the wish begins a recovery.
-//! A snapshot's deletion must not stop the guest, so it follows a *notice*: a record that changes nothing.
+//! has failed. So a recovery *uses up* each volume's next revision, with a *notice*: a record that changes
+//! nothing. An admin's change also follows a notice, by which any state that lacks the wish begins a recovery.
+//! The fence before a deletion or a rollback serves as one. Earlier releases gave fewer notices, so the first
+//! check after theirs uses a revision up too.
 //!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
@@ -140,7 +141,9 @@ struct Work {
     queue: VecDeque<Ticket>,
     /// The petitions that wait for something else than their turn, such as space.
     parked: Vec<Ticket>,
-    /// The snapshots that were to be deleted when the last notice was proposed.
+    /// The revision of the last notice of an admin's change.
+    notice: Option<u64>,
+    /// The snapshots that were to be deleted when the last notice of that was proposed.
     noticed: Vec<PinId>,
 }
 
@@ -355,16 +358,23 @@ impl Records {
             work.stage = parts.relearn(id);
             return;
         }
+        let entry = &parts.registry.volumes[&id];
         if let Some((next, cause)) = parts.admins_change(id) {
-            work.stage = self.propose_or_park(parts, next, cause);
+            let follows_own_fence =
+                !entry.needs_fence && (entry.needs_deletion() || entry.wanted_rollback.is_some());
+            work.stage = if follows_own_fence || work.notice == Some(entry.record.revision) {
+                self.propose_or_park(parts, next, cause)
+            } else {
+                work.notice = Some(next.revision);
+                parts.propose_notice(id, Cause::Other)
+            };
             return;
         }
-        let entry = &parts.registry.volumes[&id];
         work.noticed
             .retain(|it| entry.deleted_snapshots.contains(it));
         if work.noticed.is_empty() && entry.is_deleting_snapshots() {
             work.noticed.clone_from(&entry.deleted_snapshots);
-            work.stage = parts.propose(next::copy(&entry.record), Cause::Other, None);
+            work.stage = parts.propose_notice(id, Cause::Other);
             return;
         }
         if let Some(next) = (parts.loss_of_members(id))
@@ -520,9 +530,8 @@ impl Records {
             found => found,
         };
         match found {
-            Relearned::Nothing if is_doubted => {
-                let next = next::copy(parts.registry.volume(id));
-                work.stage = parts.propose(next, Cause::Recovered, None)
+            Relearned::Nothing if is_doubted || parts.registry.may_have_legacy_successor(id) => {
+                work.stage = parts.propose_notice(id, Cause::Recovered)
             }
             Relearned::Nothing => parts.registry.note_checked(id),
             Relearned::Record(record) if is_doubted && lacks_group(&record) => {
@@ -589,6 +598,12 @@ impl Parts<'_> {
             cause,
             sender,
         }
+    }
+
+    /// The wish may be taken back meanwhile, and a restart must still know the notice for its own.
+    fn propose_notice(&mut self, id: VolumeId, cause: Cause) -> Stage {
+        self.registry.note_proposal(id);
+        self.propose(next::copy(self.registry.volume(id)), cause, None)
     }
 
     /// Returns the most members that must store it.

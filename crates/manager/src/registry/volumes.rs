@@ -241,6 +241,13 @@ impl Registry {
         self.state.volumes.edit(&id).proposed_space = spaces;
     }
 
+    /// Notes that there is a proposal, though it takes no space.
+    pub(crate) fn note_proposal(&mut self, id: VolumeId) {
+        let entry = self.state.volumes.edit(&id);
+        let server = entry.record.log.members[0].server;
+        entry.proposed_space.entry(server).or_default();
+    }
+
     pub(super) fn want(&mut self, id: VolumeId) -> &mut VolumeEntry {
         self.events.push(Event::RecordWanted(id));
         self.state.volumes.edit(&id)

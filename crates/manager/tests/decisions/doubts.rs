@@ -62,6 +62,12 @@ fn an_old_copy_signs_no_second_record_while_all_who_have_the_proposal_are_late()
     deafen(&mut world, 3..6);
     resize(&mut world, 12 * MIB);
     deafen(&mut world, 0..0);
+
+    // The lost notice shows that the copy is old, and the recovery finds the change that followed it.
+    world.run(70 * SECOND);
+    world.resume(false).unwrap();
+    assert_eq!(world.record("v").size_bytes, 8 * MIB);
+    resize(&mut world, 12 * MIB);
     world.run_until(|world| world.record("v").size_bytes == 12 * MIB);
 }
 

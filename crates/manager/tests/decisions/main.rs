@@ -10,6 +10,7 @@ mod clones;
 mod doubts;
 mod empty_logs;
 mod extremes;
+mod failed_changes;
 mod faults;
 mod first_engine;
 mod forked_groups;

@@ -123,10 +123,11 @@ fn an_old_copy_does_not_replace_a_record_of_which_the_log_has_only_the_proposal(
             force: false,
         })
         .unwrap();
+    // The change has had its notice.
     let record = world.record("v");
     assert_eq!(
         (record.revision, &record.view),
-        (lost.revision + 1, &lost.view)
+        (lost.revision + 2, &lost.view)
     );
 }
 
@@ -183,10 +184,10 @@ fn a_proposal_that_the_lost_manager_may_have_signed_is_signed_again() {
     world.start_manager_on(backup, Provenance::Backup);
 
     world.run_until(|world| world.resume(false).is_ok());
-    // The recovery has used up one more revision.
+    // The change has had its notice, and the recovery has used up one more revision.
     assert_eq!(
         (world.record("v").revision, world.view("v").size_bytes),
-        (revision + 2, 8 * MIB)
+        (revision + 3, 8 * MIB)
     );
 }
 

@@ -2,6 +2,8 @@
 
 use stonework_control::HeartbeatReport;
 use stonework_control::message::Request;
+use stonework_map::{Proposal, Signed};
+use stonework_wire::{Body, Priority};
 
 use super::{Waiter, World, key};
 
@@ -22,6 +24,23 @@ impl World {
         }
         self.steward.0.handle_link_down(server.id);
         self.steward.0.handle_link_up(server.id);
+    }
+
+    /// Hands the server a proposal of a dead manager.
+    pub fn deliver_proposal(&mut self, index: usize, proposal: Signed<Proposal>) {
+        let next = &proposal.claim().volume;
+        let request = stonework_wire::Request {
+            id: 0,
+            volume: next.id,
+            revision: next.revision - 1,
+            shown: None,
+            priority: Priority::Guest,
+            body: Body::Propose(proposal.into()),
+            payload: Default::default(),
+        };
+        self.servers[index].held_requests = Some(vec![request]);
+        self.deliver_late_requests(index);
+        self.settle();
     }
 
     /// Hands the manager a report that the server has made earlier, on a link that then closes.

@@ -1,0 +1,120 @@
+//! An admin's change that has reached only one server, when the manager is rolled back and later restored.
+
+use stonework_control::message::AdminRequest;
+use stonework_manager::DatabaseCopy;
+use stonework_map::{Limits, Proposal, Signed, Term, Volume};
+
+use crate::restores::is_recovering;
+use crate::world::*;
+
+fn set_limits(limits: Limits) -> AdminRequest {
+    let name = "v".into();
+    AdminRequest::LimitVolume { name, limits }
+}
+
+fn few_requests() -> Limits {
+    Limits {
+        iops: 100.try_into().ok(),
+        ..Limits::default()
+    }
+}
+
+fn rename() -> AdminRequest {
+    let (old, new) = ("v".into(), "w".into());
+    AdminRequest::RenameVolume { old, new }
+}
+
+/// The volume's record, but for its revision.
+fn contents(world: &World) -> Volume {
+    let volume = world.manager.volumes().next().unwrap().volume;
+    Volume {
+        revision: 0,
+        ..(*volume).clone()
+    }
+}
+
+/// Starts the manager on a snapshot while s0 is away, and then on a back-up while s5 is.
+fn assert_a_restore_changes_nothing(world: &mut World, snapshot: DatabaseCopy) {
+    // A commit would use the revision up.
+    world.hosts[A].is_cut_off = true;
+    world.kill(0);
+    world.start_manager_on(snapshot.clone(), Provenance::Snapshot);
+    world.run(5 * SECOND);
+    world.start(0);
+    world.run_until(|it| it.resume(false).is_ok());
+    world.run(5 * SECOND);
+    let before = contents(world);
+
+    world.kill(5);
+    world.start_manager_on(snapshot, Provenance::Backup);
+    world.run(10 * SECOND);
+    world.resume(true).unwrap();
+    assert_eq!(contents(world), before);
+}
+
+#[test]
+fn no_failed_change_takes_effect_after_a_rollback_and_a_restore() {
+    let (name, force) = (|| "v".to_owned(), true);
+    let changes = [
+        rename(),
+        set_limits(few_requests()),
+        AdminRequest::ResizeVolume {
+            name: name(),
+            size_bytes: 8 * MIB,
+            force,
+        },
+        AdminRequest::Detach {
+            volume: name(),
+            node: None,
+        },
+        AdminRequest::DeleteVolume {
+            name: name(),
+            force,
+        },
+    ];
+    for (change, records_before_the_cut) in changes.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut world = World::with_volume(6);
+        world.run(5 * SECOND);
+        let snapshot = world.manager.copy();
+
+        (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 10);
+        let cut =
+            |world: &mut World| (world.servers[1..].iter_mut()).for_each(|it| it.is_deaf = true);
+        if records_before_the_cut == 0 {
+            cut(&mut world);
+        }
+        world.hosts[A].is_cut_off = true;
+        world.admin(change.clone()).unwrap();
+        cut(&mut world);
+        world.hold_heartbeats(2 * SECOND);
+        world.run(SECOND);
+
+        world.servers.iter_mut().for_each(|it| it.is_deaf = false);
+        assert_a_restore_changes_nothing(&mut world, snapshot);
+    }
+}
+
+#[test]
+fn a_deletion_that_an_earlier_release_has_left_on_a_server_takes_no_effect() {
+    let mut world = World::with_volume(6);
+    world.run(5 * SECOND);
+    let volume = stonework_ledger::next::delete(&world.record("v"));
+    let term = world.record("v").log.term().max(Term(1));
+    world.deliver_proposal(0, Signed::new(Proposal { term, volume }, &key("manager")));
+
+    let upgraded = (world.manager.copy()).of_earlier_release(key("manager").public());
+    assert_a_restore_changes_nothing(&mut world, upgraded);
+}
+
+#[test]
+fn a_restart_knows_the_notice_of_a_change_that_was_taken_back() {
+    let mut world = World::with_volume(6);
+    (0..4).for_each(|index| world.servers[index].is_deaf = true);
+    for limits in [few_requests(), Limits::default()] {
+        world.admin(set_limits(limits)).unwrap();
+    }
+    world.restart_manager();
+    (0..4).for_each(|index| world.servers[index].is_deaf = false);
+    world.run(10 * SECOND);
+    assert!(!is_recovering(&mut world));
+}
