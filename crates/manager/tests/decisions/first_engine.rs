@@ -1,6 +1,9 @@
 //! Stories in which release 0.1 stalled.
 
-use stonework_control::{Health, ServerState};
+use std::time::Duration;
+
+use stonework_control::{Health, RefusalKind, ServerState};
+use stonework_map::PinId;
 use stonework_volume::Request;
 
 use crate::membership::{drain, remove};
@@ -42,15 +45,13 @@ fn a_server_that_is_slower_than_the_guest_gets_in_sync_under_its_load() {
     }
 }
 
-/// An open bug.
-#[test]
-#[should_panic(expected = "the read waits for the manager")]
-fn a_host_reads_without_the_manager_though_no_member_of_its_record_is_left() {
+/// The second host reads a snapshot for so long, and is then cut off while all its servers are drained.
+fn drained_behind_a_reader(reading: Duration) -> (World, PinId) {
     let mut world = World::with_volume(6);
     world.fill(A, "v", 4, 2).unwrap();
     world.snap("v@s");
     let pin = world.open_snapshot(B, "v@s");
-    world.run(5 * SECOND);
+    world.run(reading);
     world.hosts[B].is_cut_off = true;
 
     (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
@@ -59,7 +60,24 @@ fn a_host_reads_without_the_manager_though_no_member_of_its_record_is_left() {
         let views = world.server_views();
         views[..6].iter().all(|it| it.state == ServerState::Drained)
     });
-    assert!(world.admin(remove(0, false)).is_err());
+    (world, pin)
+}
+
+/// An open bug. The host has yet to say in a watch that it serves the snapshot.
+#[test]
+#[should_panic(expected = "a reader's member is removed")]
+fn no_server_is_removed_behind_a_host_that_was_cut_off_as_it_opened_a_snapshot() {
+    let (mut world, _) = drained_behind_a_reader(Duration::ZERO);
+    let removal = world.admin(remove(0, false));
+    assert!(removal.is_err(), "a reader's member is removed");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the read waits for the manager")]
+fn a_host_reads_without_the_manager_though_no_member_of_its_record_is_left() {
+    let (mut world, pin) = drained_behind_a_reader(5 * SECOND);
+    assert_eq!(world.admin(remove(0, false)), Err(RefusalKind::OldRecords));
     (0..6).for_each(|index| world.kill(index));
 
     let (offset, length) = (0, 4096);
@@ -82,6 +100,8 @@ fn a_liar_that_shows_a_volume_without_its_groups_takes_no_name() {
     world.run(10 * SECOND);
     world.vouch_for("manager");
     world.resume(true).unwrap();
+    // The name is free at once. Servers with blank disks count as up from their next reports on.
+    assert_eq!(world.create("v", 4 * MIB), Err(RefusalKind::NoPlacement));
     world.run(SECOND);
     world.create_on(B, "v", 4 * MIB);
     world.write(B, "v", 0, 4096, 2).unwrap();

@@ -1,6 +1,7 @@
 //! What full disks may refuse to holders and sharers, and what a refusal leaves behind.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use stonework_task::Task;
 use stonework_volume::{Error, Progress, Reply, Request, Span, Tuning};
@@ -165,29 +166,53 @@ fn sharers_writes_wait_for_a_paused_holders_spare_space_unless_they_are_withdraw
     assert_eq!(world.wait_for(wanted), Ok(Reply::Done));
 }
 
-/// The write waits in its first round, or for a close once its host has used up its share of the log.
-#[test]
-fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
+/// A sharer's write is given up while it waits, and a survivor writes there before that wait ends.
+/// The bytes decide who wins if both take the same timestamp.
+fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
     for (byte, is_cut_off) in (2..6).flat_map(|byte| [(byte, true), (byte, false)]) {
         let mut world = with_shared_volume(64 * MIB);
         change(&mut world, 0..1, 1).unwrap();
         world.hosts[A].is_cut_off = is_cut_off;
-        world.hosts[A].latency = 10 * SECOND;
-        let (dead, progress) = loop {
-            let progress = Progress::default();
-            let write = world.attempt(A, "v", request(0..1, byte), progress.clone());
-            world.run(SECOND / 1000);
-            if !write.is_finished() {
-                break (write, progress);
-            }
+        world.hosts[A].latency = match wait {
+            Wait::ForTimestamp => 10 * SECOND,
+            Wait::ForEntry => SECOND / 10,
         };
-        progress.orphan();
+        let progress = Progress::default();
+        let dead = world.attempt(A, "v", request(0..1, byte), progress.clone());
+        world.run(SECOND / 1000);
+        // All that the host sends from here on is lost, until its latency is zero again.
+        world.hosts[A].latency = 3600 * SECOND;
+        world.run(SECOND);
+        assert!(!dead.is_finished());
+        give_up(&progress);
         world.run(5 * SECOND);
 
         let survivors = world.request(B, "v", request(0..1, 9));
         assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
         world.hosts[A].is_cut_off = false;
+        world.hosts[A].latency = Duration::ZERO;
         world.wait_for(dead).ok();
+        world.run(5 * SECOND);
         check(&mut world, B, "v", &[9]);
     }
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    ForTimestamp,
+    ForEntry,
+}
+
+#[test]
+fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
+    outlive_a_write(Wait::ForTimestamp, Progress::abandon);
+    outlive_a_write(Wait::ForTimestamp, Progress::orphan);
+    outlive_a_write(Wait::ForEntry, Progress::orphan);
+}
+
+/// An open bug. The entry is sent on, since its client may be alive.
+#[test]
+#[should_panic(expected = "Wrong: v differs")]
+fn the_entry_of_a_sharer_that_died_unseen_does_not_land_on_a_survivors_write() {
+    outlive_a_write(Wait::ForEntry, Progress::abandon);
 }

@@ -46,10 +46,16 @@ fn a_repeat_does_not_describe_the_next_snapshot_of_its_name() {
     world.await_snapshots("v");
     world.call("manager", once.clone()).unwrap();
 
-    world.admin(delete_snapshot("v@s", false)).unwrap();
+    let deletion = world.stamped(delete_snapshot("v@s", false));
+    world.call("manager", deletion.clone()).unwrap();
     world.await_snapshots("v");
     world.snap("v@s");
     assert_eq!(world.call("manager", once), Err(RefusalKind::Overtaken));
+
+    let next = world.snapshots("v");
+    world.call("manager", deletion).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!((next.len(), world.snapshots("v")), (1, next));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What the manager lets the bearers of API tokens do, whatever the HTTP handlers send it.
 
+use std::time::Duration;
+
 use stonework_control::message::{AdminRequest, Reply, Request};
 use stonework_control::{Allowance, ApiSecret, BearerRequest, RefusalKind, Scope, TenancyRequest};
 use stonework_map::Access;
@@ -85,28 +87,32 @@ fn a_request_that_no_rule_lists_is_closed_to_limited_tokens() {
 
 #[test]
 fn no_old_state_brings_a_revoked_api_token_back() {
-    for provenance in [Provenance::Copy, Provenance::Backup, Provenance::Snapshot] {
+    use Provenance::{Backup, Copy, Snapshot};
+    // Some servers miss the revocation. Only their reports show a snapshot for what it is.
+    for (provenance, untold) in [
+        (Copy, 0),
+        (Copy, 6),
+        (Backup, 0),
+        (Backup, 6),
+        (Snapshot, 0),
+    ] {
         let (mut world, secret) = world_with_tenant();
         let copy = world.manager.copy();
-        // Only a server's report shows a snapshot of the manager's disk for what it is.
-        let untold = if provenance == Provenance::Snapshot {
-            0..0
-        } else {
-            0..6
-        };
-        untold.clone().for_each(|index| world.kill(index));
+        (0..untold).for_each(|index| world.kill(index));
         let name = "token-1".into();
         (world.admin(TenancyRequest::RevokeToken { name }.into())).unwrap();
         world.run(SECOND);
 
         world.start_manager_on(copy, provenance);
-        untold.for_each(|index| world.start(index));
-        world.run(5 * SECOND);
-        let itself = TenancyRequest::ShowToken {
-            hash: secret.hash(),
-        };
-        for request in [itself.into(), show()] {
-            assert_refused(ask(&mut world, &secret, request), RefusalKind::Unauthorized);
+        (0..untold).for_each(|index| world.start(index));
+        for wait in [Duration::ZERO, 5 * SECOND] {
+            world.run(wait);
+            let itself = TenancyRequest::ShowToken {
+                hash: secret.hash(),
+            };
+            for request in [itself.into(), show()] {
+                assert_refused(ask(&mut world, &secret, request), RefusalKind::Unauthorized);
+            }
         }
     }
 }
