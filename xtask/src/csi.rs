@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 
 const SANITY_PACKAGE: &str = "github.com/kubernetes-csi/csi-test/v5/cmd/csi-sanity";
-const SANITY_VERSION: &str = "v5.4.0";
+const SANITY_VERSION: &str = "v5.6.0";
 
 /// Builds csi-sanity once, and returns its path.
 pub fn sanity() -> Result<PathBuf> {
