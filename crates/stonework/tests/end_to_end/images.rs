@@ -398,6 +398,10 @@ fn an_import_that_has_lost_its_attachment_or_its_manager_removes_its_volume() {
     signal(&import, "STOP");
     let node = &find(&cluster, "paused").unwrap().attachments[0].node;
     cluster.admin().unwrap().remove_node(node, true).unwrap();
+    // Until then the import could still end its copy, and rightly succeed.
+    eventually("the import is fenced", || {
+        find(&cluster, "paused").unwrap().fence_holds
+    });
     signal(&import, "CONT");
     let _ = import.stdin.take().unwrap().write_all(&random(MIB));
     assert!(!import.wait().unwrap().success());
