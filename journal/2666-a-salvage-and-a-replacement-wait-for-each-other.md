@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-The finder's script also read the older data afterwards. That rests on chance: only three servers have the last commit, and the volume's id decides whether its index can be decoded. With another id, the script's control failed on 16dfd0b0 too. So the script now ends with the salvage.
+Only three servers have the last commit, and the volume's id decides whether they can decode its index. So the script has three volumes, and one must give its older data back. The other two stay closed though their salvage was accepted, as on 16dfd0b0.
 
 **Tests.** `a_group_is_repaired_though_its_log_cannot_answer`, and `a_salvage_and_a_replacement_wait_for_each_other.py`.

@@ -1,7 +1,8 @@
 """A token that has ended stays ended on a snapshot of the manager's disk, with all servers up (P166, P127, MANAGER).
 
 The manager's disk is snapshotted. A tenant is removed, which ends its token. The disk is rolled back.
-With `revoke`, the token is ended by `api-token revoke` while the servers are stopped, which must fail or hold.
+With `revoke`, the token is ended by `api-token revoke` while the servers are stopped. That must fail as not safe yet,
+and the first repeat that does not fail must hold.
 With `--control`, it is ended by `api-token revoke` while they run.
 """
 
@@ -15,7 +16,16 @@ from outcome import playing
 from rig import M, say, verdict
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
+REVOKE = ["api-token", "revoke", "controller"]
 SERVERS = [f"s{index}" for index in range(6)]
+
+
+def is_revoked(c):
+    """The only failure that may be is that the servers have not confirmed the revocation."""
+    done = subprocess.run(["stonework", *REVOKE, "--wait", "3"], env=c.env(), capture_output=True, text=True, check=False)
+    assert done.returncode in (0, 3) or (done.returncode == 1 and "that is not safe yet" in done.stderr), done
+    return done.returncode != 1
+
 
 with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     c.must("POST", "/volumes", {"name": "k8s:v", "size_bytes": 8 * M})
@@ -30,18 +40,21 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     stopped = SERVERS if "revoke" in sys.argv and not CONTROL else []
     for name in stopped:
         c.kill(name)
-    command = ["api-token", "revoke", "controller"] if CONTROL or stopped else ["tenant", "remove", "k8s"]
-    done = subprocess.run(["stonework", *command, "--wait", "3" if stopped else "60"], env=c.env(), check=not stopped)
-    assert done.returncode in (0, 1)
+    if stopped:
+        assert not is_revoked(c) and c.api("GET", "/volumes")[0] == 401
+        for name in stopped:
+            c.start(name)
+        c.wait(lambda: is_revoked(c))
+    else:
+        say(c.sh(*REVOKE) if CONTROL else c.sh("tenant", "remove", "k8s"))
     assert c.api("GET", "/volumes")[0] == 401
     time.sleep(3)
 
     c.kill("manager")
     for path, data in snapshot.items():
         path.write_bytes(data)
-    for name in ["manager", *stopped]:
-        c.start(name)
+    c.start("manager")
     time.sleep(6)
     status, answer = c.api("POST", "/volumes", {"name": "k8s:thief", "size_bytes": 8 * M})
     say(status, str(answer)[:150])
-    verdict(status < 300 and not done.returncode, "a token that had ended has created a volume, with all servers up")
+    verdict(status < 300, "a token that had ended has created a volume, with all servers up")
