@@ -485,6 +485,7 @@ fn candidates(
 ) -> Candidates {
     let rank = code.faults();
     mutant!(highest_candidate => let rank = 0);
+    mutant!(kth_candidate => let rank = code.data() - 1);
     mutant!(low_candidate => let rank = code.data());
 
     let mut cuts = vec![sectors.start, sectors.end];

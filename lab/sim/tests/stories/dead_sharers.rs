@@ -66,9 +66,9 @@ fn the_survivor_of_a_dead_sharer_reads_nothing_on_four_names() {
     });
 }
 
-/// The dead host's write of a hole has reached members 0 to 2. The first answers late, and the second hides it.
+/// The dead host's write of a hole has reached members 0 to 2. The second hides it, and the `late` one answers late.
 /// The blocks before it have many entries that overlap.
-fn beside_a_hidden_entry(block: u64, look: impl Fn(&mut Story, NodeId) -> Call) {
+fn beside_a_hidden_entry(block: u64, late: Option<u32>, look: impl Fn(&mut Story, NodeId) -> Call) {
     let mut setup = Story::setup();
     // The log is then large enough for those entries.
     setup.tuning.commit_blocks = setup.blocks;
@@ -83,7 +83,7 @@ fn beside_a_hidden_entry(block: u64, look: impl Fn(&mut Story, NodeId) -> Call) 
         story.power_off(dead);
 
         story.corrupt(1, Lie::Deny);
-        let unheard = story.hold_for(survivor, Site::Name, [0]);
+        let unheard = story.hold_for(survivor, Site::Name, late);
         let call = look(story, survivor);
         story.wait(1);
         story.world.reform(ServerId(1));
@@ -97,12 +97,24 @@ fn beside_a_hidden_entry(block: u64, look: impl Fn(&mut Story, NodeId) -> Call) 
 
 #[test]
 fn a_hole_that_the_survivor_of_a_dead_sharer_is_told_of_stays() {
-    beside_a_hidden_entry(0, |story, survivor| story.world.status(survivor, 0..4));
+    beside_a_hidden_entry(0, Some(0), |story, survivor| {
+        story.world.status(survivor, 0..4)
+    });
+}
+
+/// Block status gets no signatures, and a single name is believed only among five answers.
+#[test]
+fn the_survivor_of_a_dead_sharer_is_told_of_no_hole_against_two_of_six_names() {
+    beside_a_hidden_entry(0, None, |story, survivor| {
+        story.world.status(survivor, 0..4)
+    });
 }
 
 #[test]
 fn what_a_survivor_reads_behind_more_entries_than_an_answer_encloses_stays() {
-    beside_a_hidden_entry(4, |story, survivor| story.world.read(survivor, 0..40));
+    beside_a_hidden_entry(4, Some(0), |story, survivor| {
+        story.world.read(survivor, 0..40)
+    });
 }
 
 /// A signed timestamp does not say of which log it is. So this one stands for any that member 1 has kept from an
