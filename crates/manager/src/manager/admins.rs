@@ -181,7 +181,7 @@ impl Manager {
             FlattenVolume { name, cancel } => clones::flatten(registry, &name, cancel)?,
             SalvageVolume { name, force } => salvage::salvage(registry, liveness, &name, force)?,
             RollBack { volume, snapshot } => {
-                clones::roll_back(registry, &SnapshotName { volume, snapshot })?
+                clones::roll_back(registry, liveness, &SnapshotName { volume, snapshot })?
             }
             DeleteVolume { name, force } => {
                 return volumes::delete(registry, &name, force).map(|id| Reply::Number(id.0));

@@ -244,9 +244,11 @@ impl Manager {
     }
 
     /// Just after a start, placement would pass over servers that have yet to report, and the
-    /// status would call them down. The end of a recovery would fence the hosts that have yet to call.
+    /// status and a rollback would call them down. The end of a recovery would fence the hosts that have yet to call.
     fn needs_all_reports(&self, request: &Request) -> bool {
-        use AdminRequest::{CloneVolume, CreateVolume, PlaceVolume, Resume, SelectHealth, Status};
+        use AdminRequest::{
+            CloneVolume, CreateVolume, PlaceVolume, Resume, RollBack, SelectHealth, Status,
+        };
         let (Request::Admin(request) | Request::Once(_, request)) = request else {
             return false;
         };
@@ -256,6 +258,12 @@ impl Manager {
             | PlaceVolume(..)
             | Status { .. }
             | SelectHealth(_) => self.liveness.expects_servers(&self.registry),
+            RollBack { volume, .. } => {
+                let (registry, liveness) = (&self.registry, &self.liveness);
+                liveness.expects_servers(registry)
+                    && (registry.find_volume(volume))
+                        .is_ok_and(|id| clones::would_strand_readers(registry, liveness, id))
+            }
             Resume { .. } => !self.registry.is_current() && self.liveness.is_in_grace_period(),
             _ => false,
         }

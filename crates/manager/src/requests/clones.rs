@@ -12,7 +12,7 @@ use crate::logs::LogPlacer;
 use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
-use crate::registry::Registry;
+use crate::registry::{Registry, log_members};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -133,7 +133,11 @@ pub(crate) fn flatten(
     Ok(id)
 }
 
-pub(crate) fn roll_back(registry: &mut Registry, name: &SnapshotName) -> Result<VolumeId, Refusal> {
+pub(crate) fn roll_back(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    name: &SnapshotName,
+) -> Result<VolumeId, Refusal> {
     let (volume, id) = (&name.volume, registry.find_volume_to_change(&name.volume)?);
     let pin = registry.find_snapshot(name)?.1.id;
     let nodes = names::list(registry.attached(id).map(|(_, it)| it.node.as_str()));
@@ -158,6 +162,13 @@ pub(crate) fn roll_back(registry: &mut Registry, name: &SnapshotName) -> Result<
             "wait until `stonework snap ls {volume}` shows it as ready"
         )));
     }
+    if would_strand_readers(registry, liveness, id) {
+        let message = format!(
+            "too few servers are up to roll {volume} back, and nobody could read it while that waits"
+        );
+        return Err(Refusal::new(RefusalKind::Unavailable, message)
+            .hint(format!("start the servers that are down, or export {name}")));
+    }
     audit!(
         INFO,
         volume,
@@ -166,6 +177,16 @@ pub(crate) fn roll_back(registry: &mut Registry, name: &SnapshotName) -> Result<
     );
     registry.want_rollback(id, pin);
     Ok(id)
+}
+
+/// Whether a rollback would wait for servers that the volume's readers do not need. A shared log without room
+/// can be read beside 2f dead members, but only a quorum can replace it, and no rollback can be called off.
+pub(crate) fn would_strand_readers(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    let volume = registry.volume(id);
+    let up = log_members(volume).filter(|&it| liveness.get(it).is_some_and(|it| it.is_up()));
+    volume.log.sharing.is_some()
+        && volume.log.quota_bytes == 0
+        && up.count() < volume.closing_quorum()
 }
 
 /// Refuses what would mean the contents that a rollback is about to replace.

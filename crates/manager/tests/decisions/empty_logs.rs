@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use stonework_control::RefusalKind;
 use stonework_manager::Provenance;
 
+use crate::clones::roll_back;
 use crate::world::*;
 
 /// The steward has begun to count what the deletion of a snapshot frees, and two servers die.
@@ -139,4 +141,37 @@ fn a_writer_that_comes_and_goes_beside_two_dead_servers_leaves_the_volume_readab
     world.wait_for(write).unwrap();
     assert!(world.record("v").log.sharing.is_none());
     crate::clones::check(&mut world, B, "v", &[2]);
+}
+
+#[test]
+fn a_rollback_that_two_dead_servers_would_hold_up_is_refused_and_the_volume_stays_readable() {
+    for (is_writer, has_restarted) in [(true, false), (false, false), (true, true)] {
+        let mut world = World::with_volume(6);
+        world.snap("v@a");
+        world.write(A, "v", 0, 4096, 2).unwrap();
+        world.detach("v");
+        world.wait_ok();
+        (0..2).for_each(|index| world.kill(index));
+        let visit = |world: &mut World, byte| {
+            match is_writer {
+                true => world.share(B, "v"),
+                false => world.open_reader(B, "v"),
+            }
+            crate::clones::check(world, B, "v", &[byte]);
+            world.detach("v");
+        };
+        visit(&mut world, 2);
+        world.run(GRACE);
+        if has_restarted {
+            world.restart_manager();
+        }
+        assert_eq!(roll_back(&mut world, "v@a"), Err(RefusalKind::Unavailable));
+        visit(&mut world, 2);
+
+        world.start(0);
+        world.restart_manager();
+        roll_back(&mut world, "v@a").unwrap();
+        world.run_until(|world| world.view("v").fence_holds);
+        visit(&mut world, 1);
+    }
 }
