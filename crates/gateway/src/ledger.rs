@@ -18,6 +18,8 @@ use stonework_client::Request;
 use stonework_control::{Attachment, Capability};
 use stonework_map::BLOCK_BYTES;
 
+use crate::refusals::Refusals;
+
 /// A full ledger forgets its oldest entry. It has room for all the requests of one connection.
 pub(crate) const MAX_ENTRIES: usize = 2048;
 
@@ -31,9 +33,10 @@ const MAX_WRITES_BEFORE_COPY: u64 = 1024;
 const EXTENSION: &str = "ledger";
 const FORMAT: u64 = u64::from_le_bytes(*b"ledger-2");
 
-type Row = [u64; 4];
-const ROW_BYTES: usize = size_of::<Row>();
+pub(crate) type Row = [u64; 4];
+pub(crate) const ROW_BYTES: usize = size_of::<Row>();
 const LEFTOVERS_OFFSET: usize = (1 + MAX_ENTRIES) * ROW_BYTES;
+const REFUSALS_OFFSET: usize = LEFTOVERS_OFFSET + MAX_LEFTOVERS * ROW_BYTES;
 
 /// Stands in the header in place of a boot, when the file is synced and nobody has it open.
 const CLOSED: u64 = 0;
@@ -199,6 +202,7 @@ impl Ledger {
 ///   row 0                 the boot that has the file open, or CLOSED | 1 if entries have been lost | FORMAT | 0
 ///   rows 1..=MAX_ENTRIES  an entry's number, or 0 if the row is free | place | contents | 0, SETTLED, or FIRST_ORIGIN + origin
 ///   MAX_LEFTOVERS more    the start of a leftover | its end, or 0 if the row is free | unused | 0 for a trim
+///   the rest              see `Refusals`
 /// ```
 pub(crate) struct LedgerFile {
     /// Holds the lock, until the ledger is closed.
@@ -210,6 +214,7 @@ pub(crate) struct LedgerFile {
     connections: u64,
     has_lost_entries: bool,
     leftovers: Vec<Leftover>,
+    refusals: Refusals,
     /// The last number when the file was opened.
     opened_at: u64,
 }
@@ -221,7 +226,7 @@ impl LedgerFile {
         // A gateway that is stopping has given up its port, and has yet to write `CLOSED`.
         file.try_lock()?;
         let mut bytes = Vec::new();
-        let file_bytes = (1 + MAX_ENTRIES + MAX_LEFTOVERS) * ROW_BYTES;
+        let file_bytes = REFUSALS_OFFSET + Refusals::FILE_BYTES;
         (&file).take(file_bytes as u64).read_to_end(&mut bytes)?;
         bytes.resize(file_bytes, 0);
 
@@ -245,9 +250,12 @@ impl LedgerFile {
         file.write_all_at(&bytes, 0)?;
         file.sync_all()?;
 
-        let (bytes, leftover_bytes) = bytes.split_at(LEFTOVERS_OFFSET);
+        let refusals = Refusals::decode(&bytes, REFUSALS_OFFSET);
+        let (bytes, leftover_bytes) = bytes[..REFUSALS_OFFSET].split_at(LEFTOVERS_OFFSET);
         let rows = bytes.chunks(ROW_BYTES).map(decode).enumerate().skip(1);
-        let last_number = rows.clone().map(|(_, it)| it[0]).max().unwrap_or(0);
+        let numbers =
+            (rows.clone().map(|(_, it)| it[0])).chain(refusals.iter().map(|it| it.number));
+        let last_number = numbers.max().unwrap_or(0);
         let (mut entries, mut free_rows) = (BTreeMap::new(), Vec::new());
         for (row, [number, place, contents, state]) in rows {
             let entry = Entry {
@@ -276,6 +284,7 @@ impl LedgerFile {
             });
         Ok(Self {
             leftovers: leftovers.collect(),
+            refusals,
             opened_at: last_number,
             file: Some(file),
             entries,
@@ -292,6 +301,11 @@ impl LedgerFile {
 
     pub fn last_number(&self) -> u64 {
         self.last_number
+    }
+
+    /// With the file that has them, unless that is closed.
+    pub fn refusals(&mut self) -> (&mut Refusals, Option<&File>) {
+        (&mut self.refusals, self.file.as_ref())
     }
 
     /// Returns the connection's number.
@@ -417,11 +431,11 @@ pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
     a.start < b.end && b.start < a.end
 }
 
-fn encode(row: Row) -> [[u8; 8]; 4] {
+pub(crate) fn encode(row: Row) -> [[u8; 8]; 4] {
     row.map(u64::to_le_bytes)
 }
 
-fn decode(mut row: &[u8]) -> Row {
+pub(crate) fn decode(mut row: &[u8]) -> Row {
     [(); 4].map(|()| bytes::Buf::get_u64_le(&mut row))
 }
 
@@ -476,6 +490,7 @@ mod tests {
         }
         ledger.write_row(MAX_ENTRIES + 1, [1, 2, 3, 1]).unwrap();
         ledger.write_row(MAX_ENTRIES + 2, [4, 5, 0, 0]).unwrap();
+        file.as_file().set_len(REFUSALS_OFFSET as u64).unwrap();
         assert_eq!(hash(&fs::read(&file).unwrap()), 7201641754631131722);
         file
     }

@@ -32,6 +32,7 @@ mod parts;
 mod pieces;
 mod proof_file;
 mod readiness;
+mod refusals;
 mod resends;
 mod session;
 #[cfg(test)]

@@ -51,26 +51,37 @@ pub(crate) fn is_whole_piece(bytes: &Range<u64>) -> bool {
 }
 
 /// A hash of each of a write's first sectors.
+#[derive(Clone)]
 pub(crate) struct SectorHashes {
     offset: u64,
     hashes: Vec<u32>,
 }
 
 impl SectorHashes {
+    pub fn new(offset: u64, hashes: Vec<u32>) -> Self {
+        Self { offset, hashes }
+    }
+
     /// QEMU merges no trims, so those have none.
     pub fn of(request: &Request, max_sectors: usize) -> Option<Self> {
         let Request::Write { offset, data } = request else {
             return None;
         };
         let sectors = data.chunks(SECTOR_BYTES).take(max_sectors);
-        Some(Self {
-            offset: *offset,
-            hashes: sectors.map(hash_of).collect(),
-        })
+        Some(Self::new(*offset, sectors.map(hash_of).collect()))
     }
 
     pub fn len(&self) -> usize {
         self.hashes.len()
+    }
+
+    pub fn truncate(&mut self, max_sectors: usize) {
+        self.hashes.truncate(max_sectors);
+        self.hashes.shrink_to_fit();
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.hashes.iter().flat_map(|it| it.to_le_bytes()).collect()
     }
 
     /// Whether the request may repeat any of the sectors in `common`, which both writes cover. One that has no hash

@@ -24,6 +24,7 @@
 //! if it has been merged with its neighbours. So are its [pieces](crate::pieces): an overlapping write that
 //! has some of its data, and the whole pieces that had succeeded before it. That ends when the client reads
 //! the refused bytes or writes others over a part of them, which no guest does while it awaits the write.
+//! Other connections are refused [only the pieces](crate::refusals).
 //!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
@@ -36,18 +37,13 @@ use std::time::{Duration, Instant};
 use stonework_client::Request;
 
 use crate::ledger::{Fingerprint, Ledger, Receipt, overlap};
-use crate::pieces::{Pieces, SectorHashes, is_whole_piece};
+use crate::pieces::{Pieces, SectorHashes};
+use crate::refusals::{MAX_HASHED_SECTORS, Refusal};
 use crate::socket::{Delivery, Socket};
 
 /// Some clients never use a cookie again. Such a client is taken to have a reply once this many later
 /// writes have been answered. QEMU has at most 16 requests in flight, and Linux 128.
 const MAX_ANSWERED_WRITES: u64 = 256;
-
-/// QEMU stops its guest before that has made this many writes since a refusal.
-const MAX_WRITES_AFTER_REFUSAL: u64 = 1024;
-
-/// How many sectors of one connection's refused writes have their hashes kept.
-const MAX_HASHED_SECTORS: usize = 16 << 10;
 
 /// The kernel does not announce that a reply has been taken, so a connection looks at intervals.
 const MIN_RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -85,29 +81,6 @@ struct UnconfirmedWrite {
     sent_bytes: Option<u64>,
 }
 
-/// A refused write whose error may not have reached the guest. Its entry outlasts its cookie.
-struct Refusal {
-    /// The number of its entry.
-    number: u64,
-    bytes: Range<u64>,
-    /// Where the guest's write may have begun.
-    origin: u64,
-    sectors: Option<SectorHashes>,
-    stands: bool,
-}
-
-impl Refusal {
-    /// Whether this stands, and a write of these bytes may repeat some of the guest's.
-    fn forbids(&self, bytes: &Range<u64>, request: &Request) -> bool {
-        let common = self.bytes.start.max(bytes.start)..self.bytes.end.min(bytes.end);
-        let earlier = self.origin..self.bytes.start;
-        self.stands
-            && (common == self.bytes
-                || is_whole_piece(bytes) && !earlier.is_empty() && overlap(&earlier, bytes)
-                || (self.sectors.as_ref()).is_some_and(|it| it.may_be_repeated_by(request, common)))
-    }
-}
-
 /// One connection's part in the rule. Its entries stay when it is dropped.
 pub(crate) struct ResendGuard {
     ledger: Ledger,
@@ -117,6 +90,7 @@ pub(crate) struct ResendGuard {
     connection: u64,
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
+    /// Their entries outlast their cookies.
     refusals: Vec<Refusal>,
     pieces: Pieces,
     /// How many writes have been answered, and up to which of those the replies have been taken.
@@ -176,8 +150,8 @@ impl ResendGuard {
             }
             origins.extend(entry.origin);
         }
-        let renewed = self.refusals.iter().filter(|it| it.bytes == *bytes);
-        origins.extend(renewed.map(|it| it.origin));
+        let refusals = self.refusals.iter().chain(ledger.refusals().0.iter());
+        origins.extend(refusals.filter(|it| it.bytes == *bytes).map(|it| it.origin));
         origins.extend(self.pieces.handle_write(bytes));
         let origin = origins.into_iter().min();
 
@@ -191,6 +165,10 @@ impl ResendGuard {
         }
         let is_leftover =
             ledger.may_repeat_leftover(bytes, matches!(request, Request::Trim { .. }));
+        // A client that repeats a write with no flush between has seen the error.
+        let is_retry = (self.refusals.iter()).any(|it| it.bytes == *bytes && !it.stands);
+        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes, request))
+            || !is_retry && ledger.refusals().0.forbid(self.connection, bytes, request);
         drop(ledger);
         self.unanswered.push_back(UnconfirmedWrite {
             cookie,
@@ -199,45 +177,58 @@ impl ResendGuard {
             sent_bytes: None,
         });
 
-        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes, request));
         let is_new = missing.is_empty() && equal.is_none() && !is_forbidden && !is_leftover;
-        self.end_refusals(|it| {
-            it.number + MAX_WRITES_AFTER_REFUSAL < number
-                || it.bytes == *bytes
+        let is_over = |it: &Refusal| {
+            it.has_expired(number)
+                || it.bytes == *bytes && it.number != number
                 || is_new && overlap(&it.bytes, bytes)
-        });
-        if is_new {
-            return Poll::Ready(Ok(()));
+        };
+        if !is_new {
+            let kept = self.refusals.iter().filter(|it| !is_over(it));
+            let hashed: usize = kept.flat_map(|it| &it.sectors).map(SectorHashes::len).sum();
+            self.add_refusal(Refusal {
+                sectors: SectorHashes::of(request, MAX_HASHED_SECTORS - hashed),
+                number,
+                bytes: bytes.clone(),
+                origin: origin.unwrap_or(bytes.start),
+                stands: false,
+            });
         }
-        let hashes = self.refusals.iter().flat_map(|it| &it.sectors);
-        let spare_sectors = MAX_HASHED_SECTORS - hashes.map(SectorHashes::len).sum::<usize>();
-        self.refusals.push(Refusal {
-            sectors: SectorHashes::of(request, spare_sectors),
-            number,
-            bytes: bytes.clone(),
-            origin: origin.unwrap_or(bytes.start),
-            stands: false,
-        });
-        Poll::Ready(Err(Doubt::MayBeResent))
+        self.end_refusals(is_over);
+        Poll::Ready(is_new.then_some(()).ok_or(Doubt::MayBeResent))
     }
 
     pub fn handle_flush(&mut self) {
         self.refusals.iter_mut().for_each(|it| it.stands = true);
+        let mut ledger = self.ledger.lock();
+        let (refusals, file) = ledger.refusals();
+        refusals.handle_flush(file);
     }
 
     pub fn handle_read(&mut self, bytes: &Range<u64>) {
-        self.end_refusals(|it| overlap(&it.bytes, bytes));
         // A tool that only looks at the volume says nothing of its guest.
-        if self.answers > 0 {
+        if self.answers > 0 || !self.refusals.is_empty() {
+            self.end_refusals(|it| overlap(&it.bytes, bytes));
             self.ledger.lock().note_read(bytes);
         }
     }
 
+    fn add_refusal(&mut self, refusal: Refusal) {
+        let mut ledger = self.ledger.lock();
+        let (refusals, file) = ledger.refusals();
+        refusals.add(file, refusal.clone(), self.connection);
+        self.refusals.push(refusal);
+    }
+
+    /// Ends those of any connection.
     fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
-        for refusal in Vec::from_iter(self.refusals.extract_if(.., |it| is_over(it))) {
+        let mut ledger = self.ledger.lock();
+        let (refusals, file) = ledger.refusals();
+        refusals.end(file, &is_over);
+        for refusal in self.refusals.extract_if(.., |it| is_over(it)) {
             let mut unconfirmed = self.unanswered.iter().chain(&self.answered);
             if unconfirmed.all(|it| it.number != refusal.number) {
-                self.ledger.lock().remove(refusal.number);
+                ledger.remove(refusal.number);
             }
         }
     }
@@ -368,7 +359,9 @@ impl ResendGuard {
     /// flushes as it quits, and each successor's first write there would otherwise fail in its turn.
     pub fn handle_disconnect(&mut self) {
         self.is_leaving = true;
-        self.end_refusals(|it| !it.stands);
+        let seen = self.refusals.iter().filter(|it| !it.stands);
+        let seen = Vec::from_iter(seen.map(|it| it.number));
+        self.end_refusals(|it| seen.contains(&it.number));
         for write in Vec::from_iter(self.answered.drain(..).chain(self.unanswered.drain(..))) {
             self.confirm(write);
         }
@@ -396,6 +389,7 @@ fn take(writes: &mut VecDeque<UnconfirmedWrite>, cookie: u64) -> Option<Unconfir
 mod tests {
     use super::*;
     use crate::ledger::MAX_ENTRIES;
+    use crate::refusals::MAX_WRITES_AFTER_REFUSAL;
 
     const BOOT: u64 = 1;
     const NEXT_BOOT: u64 = 2;
@@ -526,33 +520,130 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_third_copy_is_refused_however_it_is_cut_and_a_smaller_new_write_is_made() {
-        const MIB: u64 = 1 << 20;
-        let fill = |client: &mut ResendGuard, offset: u64, length: u64, byte: u8| {
-            let data = vec![byte; length as usize].into();
-            let request = Request::Write { offset, data };
-            client.handle_request(1);
-            let verdict = client.admit(1, &request.bytes(), &request, &mut None);
-            client.handle_reply(1);
-            matches!(verdict, Poll::Ready(Ok(())))
-        };
-        let host = Host::new();
+    const MIB: u64 = 1 << 20;
+
+    fn fill(client: &mut ResendGuard, offset: u64, length: u64, byte: u8) -> bool {
+        let data = vec![byte; length as usize].into();
+        let request = Request::Write { offset, data };
+        client.handle_request(1);
+        let verdict = client.admit(1, &request.bytes(), &request, &mut None);
+        client.handle_reply(1);
+        matches!(verdict, Poll::Ready(Ok(())))
+    }
+
+    /// The last of a write's three pieces, which begin at 2 MiB, has been refused. No flush has followed yet.
+    fn qemu_with_a_refused_piece(host: &Host, byte: u8) -> ResendGuard {
         let mut old = connect(&host.start_gateway(BOOT));
         for (mib, length) in [(0, MIB), (2, MIB), (3, MIB), (4, 8192)] {
-            assert!(fill(&mut old, mib * MIB, length, 1));
+            assert!(fill(&mut old, mib * MIB, length, byte));
         }
         drop(old);
 
         let mut qemu = connect(&host.start_gateway(BOOT));
-        assert!(!fill(&mut qemu, 4 * MIB, 8192, 1));
-        qemu.handle_flush();
+        assert!(!fill(&mut qemu, 4 * MIB, 8192, byte));
+        qemu
+    }
+
+    fn assert_only_pieces_are_refused(qemu: &mut ResendGuard) {
         assert!(
-            !fill(&mut qemu, 4 * MIB + 4096, 8192, 1) && !fill(&mut qemu, 2 * MIB, MIB, 1),
+            !fill(qemu, 4 * MIB + 4096, 8192, 1) && !fill(qemu, 2 * MIB, MIB, 1),
             "a promise is broken: a write took effect twice"
         );
-        assert!(fill(&mut qemu, 0, MIB, 1) && fill(&mut qemu, 3 * MIB, 512, 1));
-        assert!(fill(&mut qemu, 4 * MIB, 512, 2) && fill(&mut qemu, 4 * MIB, 8192, 3));
+        assert!(fill(qemu, 0, MIB, 1) && fill(qemu, 3 * MIB, 512, 1));
+        assert!(fill(qemu, 4 * MIB, 512, 2));
+    }
+
+    #[test]
+    fn a_third_copy_is_refused_however_it_is_cut_and_a_smaller_new_write_is_made() {
+        let mut qemu = qemu_with_a_refused_piece(&Host::new(), 1);
+        qemu.handle_flush();
+        assert_only_pieces_are_refused(&mut qemu);
+        assert!(fill(&mut qemu, 4 * MIB, 8192, 3));
+    }
+
+    #[test]
+    fn a_copy_that_is_cut_anew_is_refused_on_any_later_connection() {
+        fn crash(host: &Host, old: ResendGuard) -> ResendGuard {
+            drop(old);
+            connect(&host.start_gateway(BOOT))
+        }
+        let ways: [fn(&Host, ResendGuard) -> ResendGuard; 3] = [
+            crash,
+            |_, still_open| connect(&still_open.ledger),
+            |host, old| {
+                let mut tool = crash(host, old);
+                tool.handle_read(&(0..8 * MIB));
+                tool.handle_disconnect();
+                crash(host, tool)
+            },
+        ];
+        for (reconnect, flushes_first) in ways.iter().flat_map(|it| [(it, true), (it, false)]) {
+            let host = Host::new();
+            let mut qemu = qemu_with_a_refused_piece(&host, 1);
+            if !flushes_first {
+                qemu = reconnect(&host, qemu);
+            }
+            qemu.handle_flush();
+            assert_only_pieces_are_refused(&mut reconnect(&host, qemu));
+        }
+    }
+
+    #[test]
+    fn a_later_connections_piece_is_refused_until_its_guest_has_gone_on() {
+        let ways: [fn(&mut ResendGuard); 3] = [
+            |guest| assert!(!fill(guest, 4 * MIB, 4096, 1)),
+            |guest| guest.handle_read(&(4 * MIB..5 * MIB)),
+            |guest| assert!((0..=MAX_WRITES_AFTER_REFUSAL).all(|_| write(guest, 1, 8))),
+        ];
+        for go_on in ways {
+            let host = Host::new();
+            qemu_with_a_refused_piece(&host, 1).handle_flush();
+            let mut guest = connect(&host.start_gateway(BOOT));
+            for _ in 0..3 {
+                assert!(!fill(&mut guest, 4 * MIB, 4096, 1));
+                guest.handle_flush();
+            }
+            go_on(&mut guest);
+            assert!(fill(&mut guest, 4 * MIB, 4096, 1));
+            drop(guest);
+            let mut next = connect(&host.start_gateway(BOOT));
+            assert!(fill(&mut next, 4 * MIB + 4096, 4096, 1));
+        }
+    }
+
+    /// The writes have more sectors than the file has hashes for, and each round gives them other slots.
+    #[test]
+    fn no_piece_of_many_long_writes_passes_however_often_they_are_refused() {
+        let host = Host::new();
+        let writes = || (0..12).map(|it| (8 * it * MIB, (1 + it % 3) * MIB + 512, 1 + it as u8));
+        let mut old = connect(&host.start_gateway(BOOT));
+        for (cookie, (offset, length, _)) in (0..).zip(writes()) {
+            assert!(admit(&mut old, cookie, offset..offset + length, "x"));
+        }
+        drop(old);
+
+        for _ in 0..4 {
+            let mut qemu = connect(&host.start_gateway(BOOT));
+            assert!(writes().all(|(offset, length, byte)| !fill(&mut qemu, offset, length, byte)));
+            qemu.handle_flush();
+        }
+        let mut qemu = connect(&host.start_gateway(BOOT));
+        for (offset, length, byte) in writes() {
+            let pieces = [offset, offset + length - 512];
+            assert!(pieces.iter().all(|&it| !fill(&mut qemu, it, 512, byte)));
+        }
+    }
+
+    /// An open bug. Nothing tells this piece from a new write.
+    #[test]
+    #[should_panic(expected = "a promise is broken: a write took effect twice")]
+    fn a_copy_of_zeros_that_is_cut_anew_is_refused() {
+        let mut qemu = qemu_with_a_refused_piece(&Host::new(), 0);
+        qemu.handle_flush();
+        assert!(
+            !fill(&mut qemu, 4 * MIB + 4096, 8192, 0),
+            "a promise is broken: a write took effect twice"
+        );
     }
 
     #[test]
