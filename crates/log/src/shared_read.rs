@@ -78,6 +78,12 @@ pub struct Reading {
 }
 
 impl SharedLog {
+    /// Whether a request has long needed the log to be closed, and no manager has answered.
+    pub fn is_close_overdue(&self) -> bool {
+        let now = self.0.session.context().now();
+        (self.0.close_needed_at.get()).is_some_and(|since| now >= since + MAX_WAIT_FOR_CLOSE)
+    }
+
     /// Reads sectors, of which there is at least one.
     pub async fn read(
         &self,
@@ -301,7 +307,7 @@ impl Attempt<'_> {
         let believes_names = self.wariness.is_some()
             && witnesses.len() == code.quorum()
             && self.log.volume().log.quota_bytes > 0
-            && !self.is_close_overdue()
+            && !self.log.is_close_overdue()
             && !mutant!(needs_enclosure);
         let sectors = sectors.start..sectors.end.min(self.end.get());
         candidates(code, witnesses, sectors, is_signed, believes_names)
@@ -322,11 +328,6 @@ impl Attempt<'_> {
         (self.needed_bytes).update(|bytes| bytes + enclosed_bytes + entry_bytes);
         let has_room = self.room.borrow_mut().grow_to(self.needed_bytes.get());
         has_room.then_some(()).ok_or(Overtaken)
-    }
-
-    fn is_close_overdue(&self) -> bool {
-        let now = self.inquiry.session.context().now();
-        (self.log.0.close_needed_at.get()).is_some_and(|since| now >= since + MAX_WAIT_FOR_CLOSE)
     }
 
     /// Whether the candidate counts, in which case q members now have it; and the round trips.
@@ -386,7 +387,7 @@ impl Attempt<'_> {
                 .await?;
             rounds += 1;
             let is_in_doubt =
-                counted.is_none() && !tally.is_refuted(code) && !self.is_close_overdue();
+                counted.is_none() && !tally.is_refuted(code) && !self.log.is_close_overdue();
             if !(is_in_doubt && self.note_doubt()) {
                 return Ok((counted, rounds));
             }

@@ -25,7 +25,7 @@ use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
 use crate::petitioner::Petitioner;
-use crate::sharing::{Change, Sharer};
+use crate::sharing::{Change, Lookout, Sharer};
 use crate::snapshot::Snapshot;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Error, Holder, Progress, Reply, Request, Resources, Tuning};
@@ -584,7 +584,7 @@ impl State {
     }
 
     async fn look(&self, request: Request) -> Result<Reply, Error> {
-        let wariness = &stonework_log::Wariness::default();
+        let lookout = &Lookout::default();
         loop {
             let outcome = match self.way().await {
                 Way::Sole(holder) => {
@@ -600,10 +600,10 @@ impl State {
                     let look = async {
                         match request {
                             Request::Read { .. } => {
-                                self.sharer.read(&log, request.bytes(), wariness).await
+                                self.sharer.read(&log, request.bytes(), lookout).await
                             }
                             Request::Difference { .. } => Err(Error::Refused),
-                            _ => Ok(self.sharer.status(&log, request.bytes(), wariness).await),
+                            _ => Ok(self.sharer.status(&log, request.bytes(), lookout).await),
                         }
                     };
                     self.sharer.while_open(&log, look).await

@@ -9,10 +9,12 @@
 //! initial value. The members drop overwritten entries by themselves, and a log that is full all the
 //! same is closed.
 
+mod double_collect;
 mod overlay;
 pub mod room;
 mod seniority;
 mod sharer;
 
+pub use double_collect::Lookout;
 pub use overlay::replay;
 pub use sharer::{Change, Sharer};

@@ -19,6 +19,7 @@ use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
+use super::double_collect::{Collect, Lookout};
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
 use super::seniority::{Rank, Seniority};
 use crate::commit::Committer;
@@ -31,8 +32,8 @@ use crate::space::quota_parts;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Error, Progress, Reply, Resources};
 
-/// The most blocks of which one question to the log is sure to tell.
-const READ_BLOCKS: u64 = Ask::MAX_RUNS as u64 / BLOCK_SECTORS;
+/// The most sectors of which one question to the log is sure to tell.
+const READ_SECTORS: u64 = Ask::MAX_RUNS as u64;
 
 /// The most blocks that one block status covers.
 const STATUS_BLOCKS: u64 = 1 << 20;
@@ -241,14 +242,16 @@ impl Sharer {
         &self,
         log: &SharedLog,
         bytes: Range<u64>,
-        wariness: &Wariness,
+        lookout: &Lookout,
     ) -> Result<Reply, Error> {
-        let blocks = blocks_of(&bytes);
+        let sectors = bytes.start / SECTOR_BYTES as u64..bytes.end.div_ceil(SECTOR_BYTES as u64);
         // No cut falls within a block of the size that the volume reads atomically.
-        let lots = blocks.start / READ_BLOCKS..blocks.end.div_ceil(READ_BLOCKS);
-        let within =
-            |lot: u64| blocks.start.max(lot * READ_BLOCKS)..blocks.end.min((lot + 1) * READ_BLOCKS);
-        let loads = lots.map(|lot| self.load(log, within(lot), Some(wariness)));
+        let lots = sectors.start / READ_SECTORS..sectors.end.div_ceil(READ_SECTORS);
+        let within = |lot: u64| {
+            sectors.start.max(lot * READ_SECTORS)..sectors.end.min((lot + 1) * READ_SECTORS)
+        };
+        let collect = async |blocks| self.load(log, blocks, Some(&lookout.wariness)).await;
+        let loads = lots.map(|lot| lookout.read((log, &self.committer), within(lot), &collect));
         let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
         Ok(reply_of(
             bytes,
@@ -258,10 +261,13 @@ impl Sharer {
     }
 
     /// Tells holes from data, from the start of a range that is not empty.
-    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>, wariness: &Wariness) -> Reply {
+    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>, lookout: &Lookout) -> Reply {
         let blocks = blocks_of(&bytes);
         let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
-        spans_of(self.locate(log, blocks, Some(wariness)).await, bytes)
+        spans_of(
+            self.locate(log, blocks, Some(&lookout.wariness)).await,
+            bytes,
+        )
     }
 
     /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
@@ -445,20 +451,27 @@ impl Sharer {
         })
     }
 
-    /// At most [`READ_BLOCKS`] blocks laid end to end, and the round trips. The last commit is read beside
-    /// the log, since most blocks have no entry.
+    /// Reads blocks of at most [`READ_SECTORS`]. The last commit is read beside the log, since most blocks
+    /// have no entry.
     async fn load(
         &self,
         log: &SharedLog,
         blocks: Range<u64>,
         wariness: Option<&Wariness>,
-    ) -> Result<(Vec<Bytes>, u32), Error> {
+    ) -> Result<Collect, Error> {
         let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
         let meanwhile = committed.as_mut().then(|()| pending());
         let reading = first(log.read(sectors_of(&blocks), true, wariness), meanwhile).await;
         assert_eq!(reading.end, sectors_of(&blocks).end);
 
         let is_unchanged = reading.entries.is_empty();
+        let unconfirmed = reading.entries.keys().filter(|_| reading.rounds > 1);
+        let unconfirmed = unconfirmed.copied().collect();
+        let collect = |items, rounds| Collect {
+            items,
+            rounds,
+            unconfirmed,
+        };
         // The commit's servers may be silent, and must then hold up only reads that have entries in hand.
         let _room = (!is_unchanged).then_some(reading.room);
         let overlay =
@@ -469,7 +482,7 @@ impl Sharer {
         if overlay.uncovered(&blocks).next().is_some() {
             committed.as_mut().await;
             match committed.take_output().expect("it has ended") {
-                Ok((items, own)) if is_unchanged => return Ok((items, own.max(rounds))),
+                Ok((items, own)) if is_unchanged => return Ok(collect(items, own.max(rounds))),
                 Ok((items, own)) => (contents, rounds) = (items.concat(), own.max(rounds)),
                 // The invalid blocks may be among those that have been overwritten.
                 Err(_) => {
@@ -484,7 +497,7 @@ impl Sharer {
         }
         contents.resize(offset(blocks.end), 0);
         overlay.paint(&blocks, &mut contents);
-        Ok((vec![contents.into()], rounds))
+        Ok(collect(vec![contents.into()], rounds))
     }
 
     /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other

@@ -24,6 +24,16 @@ fn read_without<const N: usize>(
     story.read(reader, 0)
 }
 
+/// What a read of block 0 has found in its first two sectors.
+fn first_sectors(story: &mut Story, read: stonework_lab_sim::Call) -> [Vec<u8>; 2] {
+    story.must_succeed(read.clone());
+    let Some(Ok(Reply::Read { data, .. })) = read.outcome() else {
+        panic!("a promise is broken: a read has not ended")
+    };
+    let data = data.into_bytes();
+    [0, 512].map(|start| data[start..][..512].to_vec())
+}
+
 /// Lets the members drop what they may.
 fn collect(story: &mut Story) {
     story.wait(BEYOND_THE_GRACE);
@@ -273,7 +283,6 @@ fn an_entry_stays_until_all_its_sectors_are_overwritten() {
 }
 
 #[test]
-#[should_panic(expected = "each read has only the write that the other lacks")]
 fn two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors() {
     Story::tell(|story| {
         let [slow_writer, writer, slow_reader, reader] = story.writers();
@@ -287,17 +296,57 @@ fn two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors() {
         story.go(appends);
         story.go(fetches);
 
-        let written = [slow_read, read].map(|read| {
-            story.must_succeed(read.clone());
-            let Some(Ok(Reply::Read { data, .. })) = read.outcome() else {
-                unreachable!("it is a read")
-            };
-            let data = data.into_bytes();
-            [0, 1].map(|sector| data[sector * 512] != 0)
-        });
+        let written = [slow_read, read].map(|it| first_sectors(story, it).map(|it| it != [0; 512]));
         assert!(
             written != [[true, false], [false, true]],
-            "each read has only the write that the other lacks: {written:?}"
+            "a promise is broken: each read has only the write that the other lacks"
+        );
+    });
+}
+
+/// Each answer to the reader has a new entry of one sector, which member 5 lacks.
+#[test]
+fn a_writer_that_keeps_changing_a_sector_does_not_detain_a_reader_of_its_block() {
+    for has_manager in [true, false] {
+        Story::tell(|story| {
+            let [writer, reader] = story.writers();
+            if !has_manager {
+                story.step(Action::Outage);
+            }
+            story.hold_for(writer, Site::Append, [5]);
+            let mut questions = story.hold_for(reader, Site::Name, 1..6);
+            let (read, log) = (read_without(story, reader, [0]), story.record().log.id);
+            for _ in 0..10 {
+                let write = story.patch(writer, 0..1);
+                assert!(story.must_end(write));
+                let next = story.hold_for(reader, Site::Name, 1..6);
+                story.go(std::mem::replace(&mut questions, next));
+                story.wait(1);
+            }
+            story.must_succeed(read);
+            assert_eq!(story.record().log.id > log, has_manager);
+        });
+    }
+}
+
+/// An open bug. Only consensus could keep the first write from landing below the second.
+#[test]
+#[should_panic(expected = "the block's write is both before and after the sector's")]
+fn a_write_of_a_block_and_one_of_its_sector_have_one_order() {
+    Story::tell(|story| {
+        let [slow_writer, writer, reader] = story.writers();
+        let appends = story.hold_for(slow_writer, Site::Append, 0..6);
+        story.write(slow_writer, 0);
+        (0..2).for_each(|_| _ = story.patch(writer, 1..2));
+        let read = story.read(reader, 0);
+        let [old_first, patched] = first_sectors(story, read);
+
+        story.go(appends);
+        let read = story.read(reader, 0);
+        let [first, second] = first_sectors(story, read);
+        assert!(
+            first == old_first || second != patched,
+            "the block's write is both before and after the sector's"
         );
     });
 }
