@@ -402,3 +402,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2707](2707-large-reads-of-overlapping-entries-take-a-gateway-past-its-memory.md) | Large reads of overlapping entries take a gateway past its memory |
 | [2880](2880-an-expected-failure-held-by-chance.md) | An expected failure held by chance |
 | [2800](2800-torture-took-any-new-log-for-a-detach.md) | Torture took any new log for a detach in force |
+| [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md) | A write of a block lands beneath one of its sectors |
