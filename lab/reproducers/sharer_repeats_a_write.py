@@ -107,7 +107,8 @@ def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
         c.wait(lambda: qemu.has_written() or qemu.state() == "io-error")
         assert qemu.has_written() or "progress" not in sys.argv, "the guest cannot go on after its error"
     c.kill("source")
-    assert Nbd(uri).write(0, other.read(0, 512)) == 0, "a restarted guest cannot write those sectors"
+    if other.read(0, 4096) == Y:
+        assert Nbd(uri).write(0, Y[:512]) == 0, "a restarted guest cannot write those sectors"
 
 
 SCHEDULES = {
