@@ -7,12 +7,12 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use stonework_client::{Node, Runtime, Volume};
 use stonework_control::{
-    AttachmentView, Error, ManagerAddress, ManagerClient, NodeConfig, Role, SnapshotName,
-    SnapshotView, VolumeView, Waiting, temporary_snapshot_name,
+    AttachmentView, Error, ManagerAddress, ManagerClient, NodeConfig, RefusalKind, Role,
+    SnapshotName, SnapshotView, VolumeView, Waiting, temporary_snapshot_name,
 };
 use stonework_map::{Access, NodeKey};
 
@@ -56,13 +56,14 @@ pub(crate) struct ProgressCounters {
     pub data_bytes: AtomicU64,
 }
 
-/// An ephemeral client, and the volume that is attached to it. Dropping this detaches the volume.
+/// An ephemeral client, and the volume that is attached to it. Dropping this tries to detach the volume.
 /// If the process dies first, the manager detaches it once the client has stopped calling.
 pub(crate) struct EphemeralAttachment {
     admin: ManagerClient,
     manager: ManagerAddress,
     name: String,
     key: NodeKey,
+    has_ended: bool,
     _alive: Arc<()>,
 }
 
@@ -81,6 +82,7 @@ impl EphemeralAttachment {
             manager: config.manager.clone(),
             name,
             key,
+            has_ended: false,
             _alive: alive,
         };
         thread::Builder::new()
@@ -134,12 +136,29 @@ impl EphemeralAttachment {
             }
         }
     }
+
+    /// Detaches the volume after a copy that has succeeded, since the next command may need it at once.
+    pub fn end(mut self, monitor: &CopyMonitor) -> Result<()> {
+        (monitor.await_confirmation(|| self.remove())).context(
+            "the copy is whole, but its volume may still be attached\n\
+             hint: the manager detaches it within 30 s of its return",
+        )
+    }
+
+    fn remove(&mut self) -> Result<(), Error> {
+        match self.admin.remove_node(&self.name, true) {
+            Err(error) if error.refusal() != Some(RefusalKind::NotFound) => return Err(error),
+            _ => self.has_ended = true,
+        }
+        Ok(())
+    }
 }
 
 impl Drop for EphemeralAttachment {
     fn drop(&mut self) {
-        let remove = || self.admin.remove_node(&self.name, true);
-        let _ = await_confirmation(RESTART_SECONDS, remove);
+        if !self.has_ended {
+            let _ = await_confirmation(RESTART_SECONDS, || self.remove());
+        }
     }
 }
 

@@ -73,9 +73,8 @@ impl Export {
                 _ => error.context("the export failed"),
             },
         )?;
-        partial_file
-            .map_or(Ok(()), PartialFile::publish)
-            .map(|()| copied)
+        partial_file.map_or(Ok(()), PartialFile::publish)?;
+        attachment.end(&monitor).map(|()| copied)
     }
 }
 

@@ -59,7 +59,7 @@ impl ExportDiff {
         });
         let copied = copied.context("the export failed")?;
         partial_file.map_or(Ok(()), PartialFile::publish)?;
-        Ok(copied)
+        attachment.end(&monitor).map(|()| copied)
     }
 
     fn find_older(&self, volume: &Volume, from: &str) -> Result<PinId> {

@@ -206,13 +206,14 @@ impl OpenedImport {
             }
             copy(source, volume, counters)
         });
-        copied.map_err(|error| match has_begun.load(Relaxed) && !is_new {
+        let copied = copied.map_err(|error| match has_begun.load(Relaxed) && !is_new {
             true => error.context(format!(
                 "{name} holds only a part of the image, unless another command has taken it over\n\
                  hint: import it again, with --overwrite"
             )),
             false => error,
-        })
+        })?;
+        attachment.end(monitor).map(|()| copied)
     }
 }
 

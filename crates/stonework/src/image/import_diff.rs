@@ -110,7 +110,9 @@ impl ImportDiff {
                 format!("{name} has the difference, but {to} was not taken\nhint: {remedy}")
             })?;
         }
-        Ok(applied)
+        // The last handle releases the volume. A detach that came first would fence the log.
+        drop(volume);
+        attachment.end(&monitor).map(|()| applied)
     }
 
     fn check_volume(&self, admin: &mut ManagerClient, to: Option<&SnapshotName>) -> Result<()> {
