@@ -10,7 +10,9 @@
 
 **Cost.** More than f new disks also wait their ten minutes in a group whose only volumes are open and empty.
 
-**What remains.** The script failed in every play before the fix, and once in 39 after it, in the same way. That play was not traced. By reading, two blank disks are admitted if the manager still takes the third server for up.
-The holder can then commit to them, and the true disks lack that commit. The blank disks have it, so they should be kept until the health is `ok`.
+**A second cause.** The script still failed once in 39 plays, and that play was not traced. Two blank disks were admitted if the manager still took the third server for up, and the holder could then commit to them.
+A deterministic test shows that, and so did real processes with the third server paused. So the members that could rebuild a blank disk now count only if they have spoken since it came. That keeps a second blank disk waiting for one more round of reports.
 
-**Tests.** `no_log_is_made_on_blank_disks_that_wait_for_admission`, and `lab/reproducers/finds/suspects/a_held_volume_never_opens_after_unmounted_disks_are_put_back.py`.
+The script passed 80 plays even before this second fix, so it cannot show that the cause was this one. It stays marked as a race of [2624](2624-new-logs-were-made-on-blank-disks.md).
+
+**Tests.** `no_log_is_made_on_blank_disks_that_wait_for_admission`, `a_server_whose_death_is_unnoticed_lets_no_further_blank_disk_in`, and `lab/reproducers/finds/suspects/a_held_volume_never_opens_after_unmounted_disks_are_put_back.py`.

@@ -1,6 +1,7 @@
 //! A restored manager asks the log of its back-up for later records. A disk that came later knows of none.
 
 use stonework_control::ServerState;
+use stonework_storage::Memory;
 
 use crate::membership::drain;
 use crate::world::*;
@@ -95,7 +96,7 @@ fn former_disks_do_not_vouch_for_a_later_log() {
     assert_eq!(world.snapshots("v").len(), 1);
 }
 
-/// Three servers run without their disks while `meanwhile` happens. Another host must then get the volume.
+/// Three servers run without their disks while `meanwhile` happens.
 fn beside_unmounted_disks(is_held: bool, meanwhile: fn(&mut World)) {
     let mut world = World::with_volume(6);
     if !is_held {
@@ -107,9 +108,13 @@ fn beside_unmounted_disks(is_held: bool, meanwhile: fn(&mut World)) {
     world.run(3 * SECOND);
     meanwhile(&mut world);
     world.run(10 * SECOND);
+    put_back(world, disks);
+}
 
+/// The first servers get these disks back, and another host must then get the volume.
+fn put_back<const COUNT: usize>(mut world: World, disks: [Memory; COUNT]) {
     [A, B].into_iter().for_each(|host| world.kill_host(host));
-    (0..3).for_each(|index| world.kill(index));
+    (0..COUNT).for_each(|index| world.kill(index));
     for (index, disk) in disks.into_iter().enumerate() {
         world.servers[index].disk = disk.into();
         world.start(index);
@@ -117,7 +122,10 @@ fn beside_unmounted_disks(is_held: bool, meanwhile: fn(&mut World)) {
     world.hosts[B].is_cut_off = false;
     world.run(3 * SECOND);
     world.attach(B, "v", true).unwrap();
-    world.open(B, "v");
+    world.start_holder(B, "v");
+    let opening = world.begin(B, "v", stonework_volume::Holder::ready);
+    world.run(HOLDER_GRACE);
+    assert!(opening.is_finished(), "the volume does not open");
     assert_eq!(world.read(B, "v", 0), Ok(1));
 }
 
@@ -131,4 +139,28 @@ fn no_log_is_made_on_blank_disks_that_wait_for_admission() {
         let read = stonework_volume::Request::Read { offset, length };
         world.request(B, "v", read).detach();
     });
+}
+
+#[test]
+fn a_server_whose_death_is_unnoticed_lets_no_further_blank_disk_in() {
+    let mut world = World::with_volume(6);
+    world.wait_ok();
+    let disks = [0, 1, 2].map(|index| world.servers[index].disk.after_crash(0));
+    world.delay_heartbeats(SECOND / 10);
+    world.kill(2);
+    (0..2).for_each(|index| world.wipe(index));
+    world.run(10 * SECOND);
+    put_back(world, disks);
+}
+
+/// An open bug. The two are admitted and rebuilt at once, and the holder's next log is made on them.
+#[test]
+#[should_panic(expected = "the volume does not open")]
+fn a_volume_opens_after_two_blank_disks_have_given_way_to_the_true_ones() {
+    let mut world = World::with_volume(6);
+    let disks = [0, 1].map(|index| world.servers[index].disk.after_crash(0));
+    (0..2).for_each(|index| world.wipe(index));
+    world.run(10 * SECOND);
+    world.wait_ok();
+    put_back(world, disks);
 }
