@@ -158,7 +158,7 @@ impl Registry {
         let name = match old.filter(keeps_name) {
             Some(old) if !old.is_deleted => old.name.clone(),
             _ if record.name.is_empty() => {
-                old.map_or("a deleted volume".into(), |it| it.name.clone())
+                old.map_or(format!("{UNNAMED_VOLUME}{id}"), |it| it.name.clone())
             }
             _ if record.is_deleted => record.name.clone(),
             _ if self

@@ -80,3 +80,29 @@ fn a_salvage_means_the_live_volume_before_its_deleted_namesake() {
     let live = world.view("image").id;
     assert!(matches!(reply, Ok(Reply::Volume(it)) if it.id == live));
 }
+
+#[test]
+fn the_status_gives_a_name_for_the_salvage_of_a_deleted_image_that_the_back_up_lacks() {
+    let world = World::new(6);
+    let backup = world.manager.copy();
+    let mut world = with_image(world, 1);
+    let name = format!("recovered-volume-{}", world.view("image").id);
+    clone(&mut world, "image@1", "c").unwrap();
+    delete(&mut world, "image");
+    world.wait_ok();
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+    world.wait_ok();
+    (0..3).for_each(|index| world.wipe(index));
+    world.restart_manager();
+    world.run(5 * SECOND);
+
+    delete(&mut world, "c");
+    salvage(&mut world, "c");
+    let notes = world.status().notes;
+    let is_hint = |it: &String| it.contains("salvage") && it.contains(&name);
+    assert!(notes.iter().any(is_hint), "{notes:?}");
+    salvage(&mut world, &name);
+    await_deletions(&mut world);
+    world.wait_ok();
+}

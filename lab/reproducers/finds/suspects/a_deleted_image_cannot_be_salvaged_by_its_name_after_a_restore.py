@@ -2,7 +2,8 @@
 
 1. After a back-up, an image is made, cloned and deleted. The back-up is restored, and all is well.
 2. Later, a power cut destroys three disks. All nodes start again, three servers on new disks.
-3. The admin deletes and salvages the clone, and salvages the image. No volume is left, so the cluster must become `ok`.
+3. The admin deletes and salvages the clone, and salvages the image by the name that `status` gives it.
+   No volume is left, so the cluster must become `ok`.
 
 With `control` the back-up is made after the image was cloned.
 """
@@ -43,7 +44,9 @@ def case():
         time.sleep(4)
 
         say("delete:", *c.run("volume", "delete", "web", "--wait", 1))
-        for name in "web", "base":
+        # The restore has found only a record without a name.
+        unnamed = re.search(r"salvage.* (recovered-volume-\d+)", c.run("status")[1])
+        for name in "web", unnamed[1] if unnamed else "base":
             code, text = c.run("volume", "salvage", name, "--force")
             if hint := re.search(r"manager confirm (\S+=\d+)", text):
                 c.sh("manager", "confirm", hint[1])
