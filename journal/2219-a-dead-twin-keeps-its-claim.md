@@ -9,8 +9,10 @@
 **Fix.** The manager took the holder to be in touch, since the first process still watched under their key. It now also wants the attachment to be named as served.
 So the steward deposes the dead twin as it does any silent holder, and the first gateway then finds the volume released. A twin that was only paused is fenced by that gateway's claim.
 
+A manager that has restarted does not know which attachments were served. So it takes a gateway to have served all those from before its start.
+
 **Cost.** The volume comes back only after `holder_grace_seconds`.
 
-**What remains.** A volume in shared mode has no holder to depose, and a manager that has restarted does not know that the attachment was served. Both still need a restart of the first gateway.
+**Open.** A volume in shared mode has no holder to depose, and still needs a restart of the first gateway.
 
-**Test.** `lab/reproducers/twin_that_died.py`, which is expected to fail with `restart`. The shared case rests on reading.
+**Test.** `lab/reproducers/twin_that_died.py`, also with `restart`. It is expected to fail with `shared`.

@@ -21,6 +21,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use stonework_control::{AttachmentId, Role};
 use stonework_map::{Epoch, Generation, GroupId, Mode, PinId, Volume, VolumeId};
 use stonework_mutant::mutant;
 
@@ -553,9 +554,16 @@ impl Upkeep {
         let volume: &Volume = &entry.record;
         let is_in_touch = registry.holder(id).is_some_and(|node| {
             let mut own = registry.attached(id).filter(|(_, it)| it.node == node);
+            // An earlier manager may have heard it served. A program opens its volumes only when it wants to.
+            let may_have_served = |it: AttachmentId| {
+                it.0 <= registry.meta.first_number && registry.nodes[node].role == Role::Gateway
+            };
             // A closer does not serve the volume yet.
             let has_ceased = !volume.log.is_fenced
-                && own.any(|(it, _)| watchers.has_ceased_serving(node, it, now));
+                && own.any(|(it, _)| {
+                    watchers.has_ceased_serving(node, it, now)
+                        || may_have_served(it) && watchers.has_long_left_out(node, it, now)
+                });
             watchers.is_up(node, now) && !has_ceased
         });
         // A manager that has just started or woken has not given the holder its chance.

@@ -203,6 +203,17 @@ impl Watchers {
         due.is_some_and(|&due| due <= now)
     }
 
+    /// Whether the node has long been saying that it does not serve the attachment.
+    pub(crate) fn has_long_left_out(
+        &self,
+        node: &str,
+        attachment: AttachmentId,
+        now: Instant,
+    ) -> bool {
+        let since = (self.by_node.get(node)).and_then(|it| it.unserved_since.get(&attachment));
+        since.is_some_and(|&since| since + MAX_OPENING_TIME <= now)
+    }
+
     pub(crate) fn is_up(&self, node: &str, now: Instant) -> bool {
         self.by_node
             .get(node)
