@@ -10,6 +10,7 @@
 
 **Cost.** None.
 
-**What remains,** by reading: a volume that the back-up lacks is not known to have grown, and a restart before `resume` forgets the list. The volume's next growth spreads it.
+**Open.** A volume that the back-up lacks is not known to have grown, and a restart before `resume` forgets the list. The volume's next growth spreads it.
+To look at every volume would measure the whole cluster once for each, in one turn of the manager.
 
-**Test.** `a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups`.
+**Tests.** `a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups`. The two tests `a_restore_spreads_a_grown_volume_…` are expected to fail.

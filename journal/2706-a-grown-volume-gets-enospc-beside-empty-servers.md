@@ -4,8 +4,10 @@
 
 **How it showed.** On nine small servers, an open volume of one group was resized and filled. All its data went to the first group, and it got ENOSPC with three disks empty (P71, P38). It showed with disks of 64 and 128 MiB, and not in one run with 200 MiB.
 
-**Cause.** The room ahead has given the old share all the room of its six servers. Each new group has one of those, so it gets no quota, and nothing moves quota between the shares of one volume.
+**Cause.** The room ahead had given the old share all the room of its six servers. Each new group had one of those, so it got no quota, and nothing moved quota between the shares of one volume.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fix.** A volume that gets a group with a full server gives its spare space back, as it would for a neighbour. Its next need raises the lowest quotas first.
 
-**Test.** `lab/reproducers/finds/suspects/a_grown_volume_gets_enospc_beside_empty_servers.py`, which is expected to fail.
+**Cost.** Such a growth pauses the guest for a change of logs.
+
+**Tests.** `a_grown_volume_on_small_disks_uses_its_new_groups`, and `lab/reproducers/finds/suspects/a_grown_volume_gets_enospc_beside_empty_servers.py`.

@@ -328,6 +328,18 @@ impl Quotas {
         }
     }
 
+    /// On small disks a volume's room ahead may fill the servers that its new groups have in common with its old
+    /// ones. Those groups would never get a quota, so the volume gives its spare space back, and asks anew.
+    pub(crate) fn make_way_for_new_shares(&mut self, registry: &Registry, next: &Volume) {
+        let volume = registry.volume(next.id);
+        let added = (next.shares.iter()).filter(|it| volume.share(it.group).is_none());
+        let mut servers = added.flat_map(|it| members(registry.group(it.group)));
+        let is_full = |it| self.free_parts(registry, it) < FULL_MARGIN_PARTS;
+        if servers.any(is_full) && self.yield_parts(volume) > FULL_MARGIN_PARTS {
+            self.begin_round(volume);
+        }
+    }
+
     /// Restores the room ahead in a commit's record, once data has taken some of it.
     pub(crate) fn top_up(&mut self, registry: &Registry, next: &mut Volume) {
         let (least_parts, ahead_parts) =

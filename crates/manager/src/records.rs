@@ -729,10 +729,11 @@ impl Parts<'_> {
     }
 
     /// With more groups, a commit may take more parts for the index.
-    fn spreading(&self, id: VolumeId) -> Option<Volume> {
+    fn spreading(&mut self, id: VolumeId) -> Option<Volume> {
         let mut next = spreading::next_record(self.registry, self.liveness, self.heartbeats, id)?;
         if quotas::quota_parts(&next) > 0 {
             self.quotas.restore_reserves(self.registry, &mut next);
+            self.quotas.make_way_for_new_shares(self.registry, &next);
         }
         Some(next)
     }

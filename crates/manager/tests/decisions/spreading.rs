@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::message::AdminRequest;
+use stonework_manager::DatabaseCopy;
 use stonework_volume::{Error, Reply, Request};
 
 use crate::world::*;
@@ -212,8 +213,8 @@ fn play(seed: u64) {
     }
 }
 
-#[test]
-fn a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups() {
+/// The volume grows while its new groups are down. `restore` gets a back-up from before that.
+fn grow_and_restore(restore: fn(&mut World, DatabaseCopy)) {
     let mut world = World::with_volume(12);
     let (backup, away) = (world.manager.copy(), strangers(&mut world));
     world.delay_heartbeats(SECOND);
@@ -222,10 +223,50 @@ fn a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups() {
     world.run(SECOND / 2);
     assert_eq!(world.record("v").shares.len(), 1);
 
-    world.start_manager_on(backup, Provenance::Backup);
+    restore(&mut world, backup);
     away.iter().for_each(|&it| world.start(it));
     world.run_until(|world| world.resume(false).is_ok());
     world.run(10 * SECOND);
     assert_eq!(world.record("v").size_bytes, 1 << 40);
-    assert_eq!(strangers(&mut world), [0; 0]);
+    assert_eq!(strangers(&mut world), [0; 0], "the volume is not spread");
+}
+
+#[test]
+fn a_restore_spreads_a_volume_whose_growth_was_waiting_for_its_groups() {
+    grow_and_restore(|world, backup| world.start_manager_on(backup, Provenance::Backup));
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the volume is not spread")]
+fn a_restore_spreads_a_grown_volume_though_the_manager_restarts() {
+    grow_and_restore(|world, backup| {
+        world.start_manager_on(backup, Provenance::Backup);
+        world.run(5 * SECOND);
+        world.restart_manager();
+    });
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the volume is not spread")]
+fn a_restore_spreads_a_grown_volume_that_the_back_up_lacks() {
+    grow_and_restore(|world, _| {
+        world.start_manager_on(world.first_copy.clone(), Provenance::Backup)
+    });
+}
+
+/// The room ahead has given the first group all the room of its servers, and every new group has one of those.
+#[test]
+fn a_grown_volume_on_small_disks_uses_its_new_groups() {
+    let mut world = World::with_disks(9, 200, 8 * MIB);
+    world.create_on(A, "v", 4 * MIB);
+    world.write(A, "v", 0, 4096, 1).unwrap();
+    resize(&mut world, 1024 * MIB);
+    world.run(5 * SECOND);
+
+    let first_group_mebibytes = 4 * 200 * stonework_map::SLOT_BYTES / MIB;
+    let _ = world.fill(A, "v", first_group_mebibytes, 2);
+    let used = Vec::from_iter((0..9).map(|it| world.stored_parts(it)));
+    assert!(!used.contains(&0), "some servers stay empty: {used:?}");
 }
