@@ -6,6 +6,10 @@
 //! depend on the module that writes them.
 
 use std::cell::{Cell, RefCell};
+use std::time::SystemTime;
+use std::{env, fs};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The log target of the lines that record what admins did. A log must never drop them.
 pub const AUDIT_TARGET: &str = "stonework_manager::audit";
@@ -63,3 +67,32 @@ macro_rules! audit {
     }};
 }
 pub(crate) use audit;
+
+/// What a command has done to the database while no manager ran. It is kept there until the next one logs it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UnloggedAct {
+    what: String,
+    by: String,
+    /// Since 1970.
+    at_seconds: u64,
+}
+
+impl UnloggedAct {
+    /// Such a command uses no admin's key, so it is put down to the user who runs it.
+    pub(crate) fn of_this_process(what: &str) -> Self {
+        let user = env::var("SUDO_USER").or_else(|_| env::var("USER"));
+        let host = fs::read_to_string("/proc/sys/kernel/hostname");
+        let (user, host) = (user.unwrap_or_default(), host.unwrap_or_default());
+        let uid = rustix::process::getuid().as_raw();
+        Self {
+            what: what.into(),
+            by: format!("{user}@{} (uid {uid})", host.trim()),
+            at_seconds: (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs()),
+        }
+    }
+
+    pub(crate) fn log(&self) {
+        let _acting = act_as(self.by.clone());
+        audit!(WARN, at_seconds = self.at_seconds, "{}", self.what);
+    }
+}

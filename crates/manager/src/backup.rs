@@ -13,6 +13,7 @@ use stonework_control::{self as control, KeyFileError, ManagerAddress, ManagerCl
 use stonework_control::{create_file, load_key, rename_file, replace_file, replace_key};
 use stonework_map::NodeKey;
 
+use crate::audit::UnloggedAct;
 use crate::config::Config;
 use crate::database::{self, Change, Database, DatabaseError, Embedded, Etcd, Row};
 use crate::origin::Origin;
@@ -143,6 +144,7 @@ pub fn restore(config: &Config, file: &Path) -> Result<Contents, BackupError> {
         replace_key(&config.key_file, &key)?;
     }
     state.begin_recovery();
+    state.note_act(UnloggedAct::of_this_process("restored a back-up"));
     database.commit(&as_changes(updated(rows, &mut state)))?;
     database.resign();
     Ok(Contents::of(&state))
@@ -161,12 +163,13 @@ pub fn migrate(config: &Config) -> Result<Contents, BackupError> {
     let mut state = State::load(&rows, load_key(&config.key_file)?.public())?;
     // No start on etcd could tell that the directory was a copy.
     Origin(config.data_dir.clone()).check(&mut state, &config.admins);
+    state.note_act(UnloggedAct::of_this_process("moved the state to etcd"));
     let (rows, contents) = (updated(rows, &mut state), Contents::of(&state));
     lead(&mut etcd, config)?;
     let present = etcd.load()?;
     if present.is_empty() {
         etcd.commit(&as_changes(rows))?;
-    } else if present != rows {
+    } else if !State::are_alike(&present, &rows) {
         etcd.resign();
         return Err(BackupError::NotEmpty);
     }

@@ -264,7 +264,7 @@ impl Manager {
             CountChanges => return Ok(Reply::Number(registry.count_applied())),
             CheckChange(key) => return self.revoked().check_change(key).map(done),
             StartScrub => {
-                let scrub = registry.start_scrub(std::mem::take(&mut self.shown_findings));
+                let scrub = registry.start_scrub();
                 audit!(INFO, "started a scrub");
                 return Ok(Reply::Number(scrub));
             }
@@ -356,9 +356,7 @@ impl Manager {
         if self.planner.plan_at().is_some() {
             self.plan();
         }
-        if let Some(findings) = self.registry.scrub_findings(|it| self.liveness[it].is_up()) {
-            self.shown_findings = findings;
-        }
+        (self.registry).note_findings_shown(|it| self.liveness[it].is_up());
         Reply::Status(Box::new(self.health(check > 0).status()))
     }
 

@@ -127,8 +127,6 @@ pub(crate) struct Manager {
     database_space: Option<DatabaseSpace>,
     tick_at: Instant,
     save_at: Instant,
-    /// The findings with which a status has shown the scrub as over. Servers that were down may add more.
-    shown_findings: Vec<(ServerId, u64)>,
 }
 
 impl Manager {
@@ -164,7 +162,6 @@ impl Manager {
             database_space: None,
             tick_at: now,
             save_at: now,
-            shown_findings: registry.scrub_findings(|_| true).unwrap_or_default(),
             registry,
         };
         manager.set_wall_clock(wall_clock);

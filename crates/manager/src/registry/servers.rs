@@ -288,9 +288,11 @@ impl Registry {
     // Commands to all servers.
 
     /// Whoever waits for a scrub that is replaced is shown the outcome of the next. So only the findings
-    /// that have been `shown` are forgotten.
-    pub(crate) fn start_scrub(&mut self, shown: Vec<(ServerId, u64)>) -> u64 {
-        for (id, damaged) in shown {
+    /// that have been shown are forgotten.
+    pub(crate) fn start_scrub(&mut self) -> u64 {
+        let shown = self.state.shown_findings.remove(&());
+        let shown = shown.filter(|it| it.0 == self.meta.scrub);
+        for (id, damaged) in shown.into_iter().flat_map(|it| it.1) {
             if self.state.servers.contains_key(&id) {
                 let found = &mut self.state.servers.edit(&id).scrubbed.1;
                 *found = found.saturating_sub(damaged);
@@ -303,16 +305,15 @@ impl Registry {
         self.state.meta.scrub
     }
 
-    /// What each server has found, if the scrub has ended at every server that `is_awaited`.
-    pub(crate) fn scrub_findings(
-        &self,
-        is_awaited: impl Fn(ServerId) -> bool,
-    ) -> Option<Vec<(ServerId, u64)>> {
-        let servers = || self.state.servers.iter();
-        let has_ended =
-            servers().all(|(&id, it)| it.scrubbed.0 == self.meta.scrub || !is_awaited(id));
+    /// A status shows the findings as final, if the scrub has ended at every server that `is_awaited`.
+    pub(crate) fn note_findings_shown(&mut self, is_awaited: impl Fn(ServerId) -> bool) {
+        let (number, servers) = (self.meta.scrub, || self.state.servers.iter());
+        let has_ended = servers().all(|(&id, it)| it.scrubbed.0 == number || !is_awaited(id));
         let findings = servers().map(|(&id, it)| (id, it.scrubbed.1));
-        has_ended.then(|| findings.filter(|&(_, damaged)| damaged > 0).collect())
+        let shown = (number, Vec::from_iter(findings.filter(|it| it.1 > 0)));
+        if has_ended && !shown.1.is_empty() && self.shown_findings.get(&()) != Some(&shown) {
+            self.state.shown_findings.insert((), shown);
+        }
     }
 
     pub(crate) fn set_rebuild_rate(&mut self, bytes_per_second: Option<u64>) {

@@ -32,9 +32,17 @@ fn a_scrub_reports_what_a_server_has_found_in_making_up_for_the_last() {
     assert_eq!(scrub(&mut world), 7, "nobody hears of the late findings");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the first findings are repeated")]
+fn a_restart_of_the_manager_drops_no_findings_that_nobody_has_seen() {
+    let mut world = World::with_volume(6);
+    world.admin(AdminRequest::StartScrub).unwrap();
+    world.run(5 * SECOND);
+    world.restart_manager();
+    world.run(5 * SECOND);
+    assert_eq!(scrub(&mut world), 12, "nobody hears of the first findings");
+}
+
+#[test]
 fn a_scrub_repeats_no_findings_after_a_restart_of_the_manager() {
     let mut world = World::with_volume(6);
     world.kill(0);
