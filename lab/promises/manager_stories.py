@@ -600,7 +600,7 @@ def interrupted_recovery(c):
     c.disk("manager").rename(c.directory / "second")
     (c.directory / "first").rename(c.disk("manager"))
     c.start("manager")
-    c.heal()
+    resume(c, "P56", "the first manager is back after a restored one has run")
 
     # One piece in each extent.
     pieces = lambda *command: c.pieces([c.holder("plain")], *command)[::16]
