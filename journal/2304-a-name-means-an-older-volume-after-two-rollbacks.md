@@ -12,4 +12,7 @@
 
 Each start now [leaves a trace](2405-one-server-refuses-a-restored-manager.md) on every server that it hears, which has cured the second test. For the first, each start would have to wait for most servers of each earlier membership, and a cluster that has lost those could never give out a name.
 
-**Tests.** `a_name_that_was_given_again_on_servers_that_are_away_is_refused` is expected to fail. `a_name_that_was_given_again_on_unknown_servers_is_refused` passes.
+**No fix is left.** The second manager may have run only with servers that it added itself, once the manager's key had vouched for its admin. The first then hears every server that it knows, and none has heard of the second.
+Its state and all its messages are those of an ordinary restart, so no rule can refuse the one and serve the other. Only `manager restore`, or a copy that the manager notices, makes names wait for their ids.
+
+**Tests.** `a_name_that_was_given_again_on_servers_that_are_away_is_refused` and `a_name_that_was_given_again_unknown_to_all_its_servers_is_refused` are expected to fail. `a_name_that_was_given_again_on_unknown_servers_is_refused` passes.

@@ -15,7 +15,8 @@
 | A trace | Chosen. No format changes, and a snapshot from before any start now finds that it is old. |
 
 **Cost.** Each start has every server write its file of revocations, and adds a row to the database. A start on a snapshot from before an earlier start now needs `resume`.
+So does the old manager, if it comes back after a restored one has run. The story `interrupted_recovery` of the strict check had expected it to go on unasked, and now demands that it recovers.
 
-**What remains,** by reading: a server that the lost steward reached, but that never reached the lost manager, has the promise and no trace. The word of f+1 still counts for that.
+**Open.** A server that the lost steward reached, but that never reached the lost manager, has the promise and no trace. The word of f+1 still counts for that, so the bug shows as before. The cure is the signature in each promise.
 
-**Tests.** `a_term_that_has_reached_one_server_is_outbid`, and `one_server_refuses_a_restored_manager_for_good.py`.
+**Tests.** `a_term_that_has_reached_one_server_is_outbid`, and `one_server_refuses_a_restored_manager_for_good.py`. `a_term_that_one_server_has_promised_without_its_trace_is_outbid` is expected to fail.

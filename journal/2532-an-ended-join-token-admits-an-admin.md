@@ -12,6 +12,8 @@ A token's use and its replacement now leave a trace too. `CheckChange` answers f
 A fleet has thousands of joins, so a trace is dropped once a later revocation exists. That one shows an old state just as well.
 
 **Cost.** Each join has every server write its file of revocations. An admin's `join` fails after `--wait` while some group has too few members, though the admin is in.
-Servers and hosts do not wait, since a broken cluster needs them. So a rollback still forgets a join of theirs that no server has heard of, and the token then admits one node anew.
+
+**Open.** Servers and hosts do not wait, since a broken cluster needs them. So a rollback still forgets a join of theirs that no server has heard of, and the token then admits one node anew.
 
 **Tests.** `a_token_that_was_used_replaced_or_revoked_admits_nobody_to_a_snapshot`, `the_end_of_a_right_is_confirmed_only_by_the_servers`, `servers_keep_only_the_newest_trace`, and `lab/reproducers/finds/manager/a_revoked_admins_token_is_not_confirmed_and_admits_an_admin.py`, also with `used`.
+`a_token_that_a_host_has_used_while_the_servers_were_away_admits_nobody_to_a_snapshot` is expected to fail.

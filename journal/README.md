@@ -403,3 +403,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2880](2880-an-expected-failure-held-by-chance.md) | An expected failure held by chance |
 | [2800](2800-torture-took-any-new-log-for-a-detach.md) | Torture took any new log for a detach in force |
 | [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md) | A write of a block lands beneath one of its sectors |
+| [2820](2820-back-ups-restores-and-migrations-left-no-audit-line.md) | Back-ups, restores and migrations left no audit line |
+| [2821](2821-a-killed-import-leaves-half-an-image-in-an-existing-volume.md) | A killed import leaves half an image in an existing volume |

@@ -165,6 +165,33 @@ fn a_name_that_was_given_again_on_servers_that_are_away_is_refused() {
     attach_a_name_that_was_given_twice(true);
 }
 
+/// An open bug. In the end every server that the manager knows is up, and has heard of no other manager.
+#[test]
+#[should_panic(expected = "the name means the older volume")]
+fn a_name_that_was_given_again_unknown_to_all_its_servers_is_refused() {
+    let mut world = World::new(6);
+    let root = world.manager.copy();
+    world.create("v", MIB).unwrap();
+    world.wait_ok();
+    let older = world.manager.copy();
+
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(root, Provenance::Snapshot);
+    world.vouch_for("manager");
+    (6..13).for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(5 * SECOND);
+    world.resume(true).unwrap();
+    world.run(5 * SECOND);
+    world.create("v", MIB).unwrap();
+
+    (6..13).for_each(|index| world.kill(index));
+    world.start_manager_on(older, Provenance::Snapshot);
+    (0..6).for_each(|index| world.start(index));
+    world.wait_ok();
+    let attached = world.attach(A, "v", false);
+    assert!(attached.is_err(), "the name means the older volume");
+}
+
 #[test]
 fn a_name_that_was_given_again_on_unknown_servers_is_refused() {
     attach_a_name_that_was_given_twice(false);

@@ -463,6 +463,31 @@ fn a_token_that_was_used_replaced_or_revoked_admits_nobody_to_a_snapshot() {
     }
 }
 
+/// An open bug. A host's `join` succeeds without the servers.
+#[test]
+#[should_panic(expected = "the token admits a second node")]
+fn a_token_that_a_host_has_used_while_the_servers_were_away_admits_nobody_to_a_snapshot() {
+    let mut world = World::with_volume(6);
+    let (name, secret) = ("friend".to_owned(), SECRET);
+    let invitation = Invitation {
+        name: name.clone(),
+        purpose: Purpose::Node(Role::Gateway),
+        hash: secret.hash(),
+        lifetime_seconds: 3600,
+    };
+    world.admin(AdminRequest::Invite(invitation)).unwrap();
+    world.run(SECOND);
+    let (copy, join) = (world.manager.copy(), Request::Join { name, secret });
+    (0..6).for_each(|index| world.kill(index));
+    world.call("friend", join.clone()).unwrap();
+
+    world.start_manager_on(copy, Provenance::Snapshot);
+    (0..6).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    let second = world.call("foe", join);
+    assert!(second.is_err(), "the token admits a second node");
+}
+
 #[test]
 fn the_end_of_a_right_is_confirmed_only_by_the_servers() {
     let (who, name, force, revoke) = ("friend".into(), "thief".into(), false, true);
