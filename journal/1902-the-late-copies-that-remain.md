@@ -13,6 +13,8 @@ Journal 1800 took two bugs off the list, and its checks were weaker than those t
 
 Each open case has its strict assertion as an expected failure, and is in BUGS.md. The old assertion of progress could not fail, since the IDE disk of a stopped guest is not busy. It now asks QEMU whether the write has succeeded.
 An independent attempt to cure them is in [journal 2441](2441-an-attempt-to-refute-no-cure.md).
+For each of the two losses it gives two runs in which the gateways get the same bytes, and the promises demand different answers. An error in place of the loss would have to hit every such run:
+each flush after a refusal for the migration, which was tried against a mock, and each new connection's write for the proxy.
 
 ## Temporary snapshots
 

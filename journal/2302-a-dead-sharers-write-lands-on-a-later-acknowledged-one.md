@@ -27,7 +27,11 @@ That is linearizable, since the dead write never ended. But a cluster file syste
 A story that demanded such a read at once now allows two seconds.
 
 **What remains.** With no manager, a member that lies or is down can still make the entry appear after a read has missed it. And an entry that is still in the network when the survivor begins takes effect when it arrives, even on the survivor's write.
-For late entries, an untried cure is a deadline on each member's own clock, which the first round would hand out.
+Neither has a fix within this protocol:
+
+- With one member down, the reader sees two fragments, and needs three. The entry counts if that member has the third. So the reader can neither return it nor rule it out, and must guess or wait, which was tried above.
+  To bury the entry would take a certificate of denials that every member stores and every closer obeys, which is a change of the protocol and of the disks' format.
+- A late entry is also what a live writer on a slow link sends, and that writer must be acknowledged (P7). A deadline on the members' clocks would only shorten the time, and would starve the slow writer.
 
 **Tests.** `dead_sharers::` in the simulator, with the mutants `ignores_signed_times`, `never_wary` and `few_deniers`, and `a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`.
 A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read, so it has a story of its own, and random seeds no longer have to catch it.

@@ -405,3 +405,11 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md) | A write of a block lands beneath one of its sectors |
 | [2820](2820-back-ups-restores-and-migrations-left-no-audit-line.md) | Back-ups, restores and migrations left no audit line |
 | [2821](2821-a-killed-import-leaves-half-an-image-in-an-existing-volume.md) | A killed import leaves half an image in an existing volume |
+| [2841](2841-a-killed-sharers-write-outlived-its-rate-limit.md) | A killed sharer's write waited for its rate limit, and undid a survivor's |
+| [2842](2842-a-dead-sharers-20-s-did-not-run-in-its-rate-limit.md) | A dead sharer's 20 s did not run while its writes waited for the rate limit |
+| [2843](2843-a-look-during-a-short-wait-gave-a-sharer-eio.md) | A look at a sharer's URI during a short wait gave its guest EIO |
+| [2844](2844-a-powered-off-sharers-write-landed-after-a-short-wait.md) | A powered-off sharer's write landed when a short wait ended |
+| [2847](2847-a-dead-sharers-long-write-went-on-behind-a-proxy.md) | A dead sharer's long write went on behind a proxy |
+| [2845](2845-a-long-write-gives-a-tcp-sharer-eio.md) | A long write gives a TCP sharer EIO |
+| [2846](2846-a-clean-restart-gave-eio-to-throttled-writes.md) | A clean restart gave EIO to a sharer's writes that waited for the rate limit |
+| [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) | The entry of a sharer that died unseen undoes a survivor's write |

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stonework_links::ServerLinks;
-use stonework_map::{Credentials, Declined, Petition, ServerId, Suspect};
+use stonework_map::{Access, Credentials, Declined, Petition, ServerId, Suspect};
 use stonework_task::{Context, Driver, PetitionId, Task, Time, first};
 use stonework_volume::{Counters, Error, Progress, Reply, Request, Resources};
 
@@ -95,6 +95,7 @@ impl NetworkBuilder {
             inbox: self.inbox,
             avoided: BTreeSet::new(),
             last_id: 0,
+            delays_replies: true,
             new_requests: Vec::new(),
             timers: BTreeSet::new(),
             outbox: Rc::default(),
@@ -118,6 +119,8 @@ pub struct Network {
     inbox: Receiver<(Attachment, Message)>,
     avoided: BTreeSet<ServerId>,
     last_id: RequestId,
+    /// Whether sharers' changes have [their replies throttled](Throttled::Reply).
+    delays_replies: bool,
     /// These wait for the turn, in which the time is set and the mailbox is read first.
     new_requests: Vec<(RequestId, Attachment, Request, Progress)>,
     /// When to look at a volume again. An entry may outlast its reason.
@@ -131,6 +134,8 @@ pub struct Network {
 #[derive(Default)]
 struct Outbox {
     results: VecDeque<Ended>,
+    /// The requests whose replies are throttled, each with its result once it has one.
+    withheld: FxHashMap<RequestId, Option<Result<Reply, Error>>>,
     /// The attachments whose holders have ended or are given up, and why.
     ended: Vec<(Attachment, Error)>,
     /// Counts the requests that have succeeded.
@@ -148,14 +153,39 @@ impl Outbox {
             Ok(Reply::Done) => self.counters.writes += 1,
             _ => {}
         }
-        self.results.push_back((id, result));
+        match self.withheld.get_mut(&id) {
+            Some(place) => *place = Some(result),
+            None => self.results.push_back((id, result)),
+        }
     }
+
+    fn release(&mut self, id: RequestId) {
+        let result = self.withheld.remove(&id).flatten();
+        self.results.extend(result.map(|result| (id, result)));
+    }
+
+    /// Takes requests that leave their limiter early. Those that have not started end with this error.
+    fn abandon(&mut self, requests: impl Iterator<Item = (RequestId, Throttled)>, reason: Error) {
+        for (id, throttled) in requests {
+            match throttled {
+                Throttled::Start(_) => self.results.push_back((id, Err(reason))),
+                Throttled::Reply => self.release(id),
+            }
+        }
+    }
+}
+
+/// What of a request waits for its volume's rate limit.
+enum Throttled {
+    Start(Progress),
+    /// A sharer's change that waited could outlive its client, and land on a survivor's. So it starts at once.
+    Reply,
 }
 
 struct HeldVolume {
     attachment: Attachment,
     opening: Rc<Opening>,
-    limiter: RateLimiter<(RequestId, Progress)>,
+    limiter: RateLimiter<(RequestId, Throttled)>,
     /// When to ask for the newest credentials, if the manager has news.
     refresh_at: Option<Time>,
     is_refreshing: bool,
@@ -227,6 +257,16 @@ impl Network {
             .flat_map(|it| it.limiter.waiting().map(|&(id, _)| id))
     }
 
+    /// From now on no sharer's reply waits for its rate limit. A caller that is about to stop needs that, since
+    /// those changes have been made.
+    pub fn release_replies(&mut self) {
+        self.delays_replies = false;
+        let outbox = &mut *self.outbox.borrow_mut();
+        Vec::from_iter(outbox.withheld.keys().copied())
+            .into_iter()
+            .for_each(|id| outbox.release(id));
+    }
+
     /// Treats exactly these servers as unreachable from now on.
     pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
         self.links.avoid(&self.driver, servers.clone());
@@ -265,11 +305,17 @@ impl Network {
             if let Some(result) = held.opening.at_once(&request) {
                 let is_trim = matches!(request, Request::Trim { .. });
                 self.outbox.borrow_mut().deliver(id, is_trim, result);
-            } else if progress.begin_attempt() {
-                held.limiter.push((id, progress), request);
-            } else {
+            } else if !progress.begin_attempt() {
                 // A write that waits for room must not use up the rate of those that overtake it.
                 held.start(self.driver.context(), &self.outbox, (id, progress), request);
+            } else if attachment.access() == Access::Shared && request.is_change() {
+                if self.delays_replies {
+                    self.outbox.borrow_mut().withheld.insert(id, None);
+                    held.limiter.push((id, Throttled::Reply), request.clone());
+                }
+                held.start(self.driver.context(), &self.outbox, (id, progress), request);
+            } else {
+                held.limiter.push((id, Throttled::Start(progress)), request);
             }
             self.advance(attachment.subject());
         }
@@ -399,8 +445,7 @@ impl Network {
         let Some(held) = self.volumes.get_mut(&volume) else {
             return;
         };
-        let abandoned = held.limiter.drain().map(|(id, _)| (id, Err(Error::Closed)));
-        outbox.borrow_mut().results.extend(abandoned);
+        (outbox.borrow_mut()).abandon(held.limiter.drain(), Error::Closed);
 
         let (release, attachment) = (held.opening.handle.release(), held.attachment.clone());
         held.release = Some(self.driver.context().spawn(async move {
@@ -416,8 +461,11 @@ impl Network {
             return;
         };
 
-        while let Some((tag, request)) = held.limiter.poll(context.now()) {
-            held.start(context, &self.outbox, tag, request);
+        while let Some(((id, throttled), request)) = held.limiter.poll(context.now()) {
+            match throttled {
+                Throttled::Start(it) => held.start(context, &self.outbox, (id, it), request),
+                Throttled::Reply => self.outbox.borrow_mut().release(id),
+            }
         }
         self.timers
             .extend(held.limiter.poll_timeout().map(|due| (due, volume)));
@@ -516,8 +564,7 @@ impl Network {
 
         held.opening.handle.end(reason);
         self.driver.run();
-        let abandoned = held.limiter.drain().map(|(id, _)| (id, Err(reason)));
-        self.outbox.borrow_mut().results.extend(abandoned);
+        (self.outbox.borrow_mut()).abandon(held.limiter.drain(), reason);
         self.past_counters = add_counters(self.past_counters, held.opening.handle.counters());
 
         // The volume's next holder must not have this one's petitions sent in its name.

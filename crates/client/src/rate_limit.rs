@@ -15,7 +15,7 @@ use stonework_volume::Request;
 /// not spread out.
 const BURST: Duration = Duration::from_millis(100);
 
-/// One volume's requests that have yet to start, each with its caller's tag.
+/// One volume's requests that have yet to pay, each with its caller's tag.
 pub(crate) struct RateLimiter<T> {
     limits: Limits,
     requests: TokenBucket,

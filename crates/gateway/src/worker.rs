@@ -249,12 +249,12 @@ impl Worker {
             if self.is_unwanted(&write, now) {
                 self.finish(write, Err(Error::Full), now);
             } else if !self.sessions[&write.session].session.is_sharer() {
-                self.start([write]);
+                self.start([write], now);
             } else if !is_overdue || self.retry_overdue_at <= now {
                 overdue.extend(is_overdue.then_some(write.session));
                 write.forced_at = (self.rest_until <= now).then_some(now);
                 write.ticket.progress.set_patient(write.forced_at.is_none());
-                self.start([write]);
+                self.start([write], now);
             } else {
                 self.waiting_for_room.push(write);
             }
@@ -291,6 +291,9 @@ impl Worker {
 
     /// Whatever a dead sharer's write waits for, it must not land on a survivor's when that wait ends.
     fn abandon_stalled_writes(&mut self, now: Instant) {
+        for write in (self.in_flight_requests.values()).chain(&self.waiting_for_room) {
+            (self.sessions[&write.session].session).review_presence(&write.ticket, now);
+        }
         for write in self.in_flight_requests.values_mut() {
             let (ticket, session) = (&write.ticket, &self.sessions[&write.session].session);
             if !session.is_sharer() || !ticket.request.is_change() {
@@ -299,9 +302,8 @@ impl Worker {
             if write.done.0 != ticket.progress.done_bytes() {
                 write.done = (ticket.progress.done_bytes(), now);
             }
-            let stalled = now - write.done.1.max(write.start.admitted_at);
             if write.start.started_at + MIN_ROOM_PATIENCE <= now {
-                session.review_stalled(ticket, stalled);
+                session.review_stalled(ticket, now - write.done.1);
             }
         }
     }
@@ -338,6 +340,7 @@ impl Worker {
                 WorkerCommand::ExportsChanged => self.handle_exports_changed(),
                 WorkerCommand::WindDown => {
                     self.is_winding_down = true;
+                    self.network.release_replies();
                     for token in Vec::from_iter(self.sessions.keys().copied()) {
                         self.activate(token);
                     }
@@ -421,16 +424,16 @@ impl Worker {
         // in flight, the worker would be idle while the servers work, and the other way round. So
         // half of the reads are sent ahead.
         if reads.len() >= MIN_READS_TO_SPLIT && reads.len() > 2 * self.in_flight_requests.len() {
-            self.start(reads.drain(..reads.len() / 2));
+            self.start(reads.drain(..reads.len() / 2), now);
             self.network.turn();
         }
-        self.start(reads.drain(..));
-        self.start(others.drain(..));
+        self.start(reads.drain(..), now);
+        self.start(others.drain(..), now);
         self.new_reads = reads;
         self.new_others = others;
     }
 
-    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>) {
+    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>, now: Instant) {
         for in_flight in requests {
             let session = &self.sessions[&in_flight.session].session;
             let attachment = session.attachment();
@@ -438,6 +441,7 @@ impl Worker {
             if session.has_lost_sharer() {
                 in_flight.ticket.progress.orphan();
             }
+            session.review_presence(&in_flight.ticket, now);
             let request = in_flight.ticket.request.clone();
             let id = (self.network).attempt(attachment, request, in_flight.ticket.progress.clone());
             self.in_flight_requests.insert(id, in_flight);

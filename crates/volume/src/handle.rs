@@ -137,7 +137,8 @@ impl Handle {
         progress: Progress,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
         let state = self.state.clone();
-        let Some(holder) = state.open_holder().filter(|_| !state.is_releasing.get()) else {
+        let may_begin = !state.is_releasing.get() && !progress.is_halted();
+        let Some(holder) = state.open_holder().filter(|_| may_begin) else {
             return Either::Right(state.begin(request, progress));
         };
         let again = (!request.is_change()).then(|| request.clone());
@@ -626,6 +627,10 @@ impl State {
         let rank = self.sharer.seniority.arrive();
         while let Some((Range { start, end }, data)) = left.pop_front() {
             match progress.between_effects(self.way()).await? {
+                _ if progress.is_halted() => {
+                    left.push_front((start..end, data));
+                    progress.resumed().await?;
+                }
                 Way::Sole(holder) => {
                     let (offset, length) = (start, end - start);
                     let write = data.map(|data| Request::Write { offset, data });

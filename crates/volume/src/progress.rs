@@ -25,10 +25,17 @@ struct State {
     is_patient: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
+    is_suspended: bool,
     is_abandoned: bool,
     is_orphaned: bool,
-    /// Is notified when either of those is set.
-    given_up: Signal,
+    /// Is notified when any of those changes.
+    changed: Signal,
+}
+
+impl State {
+    fn is_halted(&self) -> bool {
+        self.is_suspended || self.is_abandoned
+    }
 }
 
 impl Progress {
@@ -94,16 +101,31 @@ impl Progress {
         }
     }
 
+    /// Says whether the request's client lacks a recent sign of life. For as long as it does, no more of the
+    /// request begins, and its entries that are under way are soon sent no more.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        let mut state = self.0.borrow_mut();
+        if std::mem::replace(&mut state.is_suspended, is_suspended) != is_suspended {
+            state.changed.notify();
+        }
+    }
+
+    /// Whether the request is [suspended](Self::set_suspended) or [abandoned](Self::abandon).
+    pub fn is_halted(&self) -> bool {
+        self.0.borrow().is_halted()
+    }
+
     /// Says for good that the request's client may be dead, and that other sharers may therefore have gone on
-    /// without it. It takes no further timestamp in a shared log, and is refused as full if it needs one.
+    /// without it. No more of it begins, and it is refused as full unless all has.
+    /// Its entries that are under way are soon left to a close, unless no manager answers.
     pub fn abandon(&self) {
         let mut state = self.0.borrow_mut();
         state.is_abandoned = true;
-        state.given_up.notify();
+        state.changed.notify();
     }
 
-    /// Abandons a request whose client is known to be gone. Not even its entries that are under way are then
-    /// sent for long, so it may have to wait for a close.
+    /// Abandons a request whose client is known to be gone. Its entries then wait for their close even if
+    /// no manager answers.
     pub fn orphan(&self) {
         self.0.borrow_mut().is_orphaned = true;
         self.abandon();
@@ -114,13 +136,27 @@ impl Progress {
         self.0.borrow().is_abandoned
     }
 
+    pub(crate) async fn halted(&self) {
+        self.until(State::is_halted).await;
+    }
+
+    /// Waits until the request is not suspended, and fails if it is abandoned.
+    pub(crate) async fn resumed(&self) -> Result<(), Error> {
+        let resumed = self.until(|state| !state.is_suspended);
+        self.unless_abandoned(resumed.map(Ok)).await
+    }
+
+    async fn abandoned(&self) {
+        self.until(|state| state.is_abandoned).await;
+    }
+
     pub(crate) async fn orphaned(&self) {
         self.until(|state| state.is_orphaned).await;
     }
 
     async fn until(&self, condition: fn(&State) -> bool) {
         while !condition(&self.0.borrow()) {
-            let next = self.0.borrow().given_up.next();
+            let next = self.0.borrow().changed.next();
             next.await;
         }
     }
@@ -141,8 +177,7 @@ impl Progress {
         &self,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> impl Future<Output = Result<T, Error>> {
-        let abandoned = self.until(|state| state.is_abandoned);
-        first(abandoned.map(|()| Err(Error::Full)), wait)
+        first(self.abandoned().map(|()| Err(Error::Full)), wait)
     }
 
     /// Waits for news about room.

@@ -221,6 +221,70 @@ fn a_sharers_write_is_unwanted_once_its_host_is_silent_though_nobody_waits() {
 }
 
 #[test]
+fn a_sharers_write_is_suspended_for_as_long_as_its_host_answers_no_keepalive() {
+    let mut guest = gateway(Path::Direct).connect_by_tcp(1 << 16);
+    let write = guest.write(0).remove(0).ticket;
+    let becomes = |is_halted: bool| {
+        repeat_until("the host's silence is known", || {
+            std::thread::sleep(Duration::from_millis(100));
+            guest.session.review_presence(&write, Instant::now());
+            write.progress.is_halted() == is_halted
+        });
+    };
+    let drop_all = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    guest.client.attach_filter(&[drop_all]).unwrap();
+    becomes(true);
+    guest.client.detach_filter().unwrap();
+    becomes(false);
+}
+
+#[test]
+fn behind_a_proxy_a_write_goes_on_for_20_s_after_its_clients_last_input_whatever_its_progress() {
+    for path in [Path::Proxied, Path::Direct] {
+        let mut guest = gateway(path).connect();
+        let write = guest.write(0).remove(0).ticket;
+        guest.skipped = Duration::from_secs(1000);
+        let other = guest.write(4096);
+        guest.skipped = Duration::from_secs(2000);
+        guest.finish(other, Ok(Reply::Done));
+
+        let abandoned = [500, 1020].map(|seconds| {
+            let now = Instant::now() + Duration::from_secs(seconds);
+            guest.session.review_presence(&write, now);
+            write.progress.is_abandoned()
+        });
+        assert_eq!(abandoned, [false, path == Path::Proxied]);
+    }
+}
+
+/// An open bug. The proxy of a live client that awaits its reply is just as silent.
+#[test]
+#[should_panic(expected = "a dead sharer's write may land on a survivor's")]
+fn behind_a_proxy_a_dead_sharers_write_is_halted_before_a_survivor_begins() {
+    let mut dead = gateway(Path::Proxied).connect();
+    let died_at = Instant::now();
+    let write = dead.write(0).remove(0).ticket;
+    (dead.session).review_presence(&write, died_at + Duration::from_secs(8));
+    assert!(
+        write.progress.is_halted(),
+        "a dead sharer's write may land on a survivor's"
+    );
+}
+
+#[test]
+fn a_visitor_that_waits_for_a_sharers_write_ends_only_a_wait_for_room() {
+    let gateway = gateway(Path::Proxied);
+    let mut guest = gateway.connect();
+    let write = guest.write(0).remove(0).ticket;
+    let mut visitor = gateway.connect();
+    assert!(visitor.request(CMD_READ, 0, 512, &[]).is_empty());
+    guest.turn();
+
+    guest.session.review_stalled(&write, Duration::from_secs(3));
+    assert!(!write.progress.is_abandoned() && guest.session.gives_up(&write, Duration::ZERO));
+}
+
+#[test]
 fn a_changed_copy_is_refused_though_the_clients_host_has_acknowledged_the_first_reply() {
     let gateway = gateway(Path::Direct);
     let mut old = with_answered_write(gateway.connect_by_tcp(1 << 16));

@@ -191,6 +191,10 @@ fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
         assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
         world.hosts[A].is_cut_off = false;
         world.hosts[A].latency = Duration::ZERO;
+        if !progress.is_abandoned() {
+            world.run(5 * SECOND);
+            progress.orphan();
+        }
         world.wait_for(dead).ok();
         world.run(5 * SECOND);
         check(&mut world, B, "v", &[9]);
@@ -210,9 +214,87 @@ fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
     outlive_a_write(Wait::ForEntry, Progress::orphan);
 }
 
-/// An open bug. The entry is sent on, since its client may be alive.
 #[test]
-#[should_panic(expected = "Wrong: v differs")]
 fn the_entry_of_a_sharer_that_died_unseen_does_not_land_on_a_survivors_write() {
     outlive_a_write(Wait::ForEntry, Progress::abandon);
+}
+
+#[test]
+fn a_suspended_write_does_not_land_on_a_survivors_when_its_wait_ends() {
+    for wait in [Wait::ForTimestamp, Wait::ForEntry] {
+        outlive_a_write(wait, |progress| progress.set_suspended(true));
+    }
+}
+
+/// A's write of `byte` to block 0 has its timestamp, and all that its host sends from here on is lost.
+fn stall_an_entry(world: &mut World, byte: u8) -> (Task<Result<Reply, Error>>, Progress) {
+    change(world, 0..1, 1).unwrap();
+    world.hosts[A].latency = SECOND / 10;
+    let progress = Progress::default();
+    let write = world.attempt(A, "v", request(0..1, byte), progress.clone());
+    world.run(SECOND / 1000);
+    world.hosts[A].latency = 3600 * SECOND;
+    world.run(SECOND);
+    (write, progress)
+}
+
+#[test]
+fn a_live_sharers_halted_entry_is_stored_without_the_manager() {
+    for is_abandoned in [false, true] {
+        let mut world = with_shared_volume(64 * MIB);
+        let (write, progress) = stall_an_entry(&mut world, 2);
+        world.hosts[A].is_cut_off = true;
+        progress.set_suspended(true);
+        world.run(5 * SECOND);
+        world.hosts[A].latency = Duration::ZERO;
+        world.run(5 * SECOND);
+        assert!(!write.is_finished());
+
+        match is_abandoned {
+            true => progress.abandon(),
+            false => progress.set_suspended(false),
+        }
+        assert_eq!(world.wait_for(write), Ok(Reply::Done));
+        check(&mut world, B, "v", &[2]);
+    }
+}
+
+/// An open bug. The entry is sent in the end, since its client may be alive.
+#[test]
+#[should_panic(expected = "Wrong: v differs")]
+fn an_abandoned_entry_does_not_land_on_a_survivors_write_without_the_manager() {
+    for byte in 2..6 {
+        let mut world = with_shared_volume(64 * MIB);
+        let (dead, progress) = stall_an_entry(&mut world, byte);
+        world.hosts[A].is_cut_off = true;
+        progress.abandon();
+        world.run(5 * SECOND);
+        let survivors = world.request(B, "v", request(0..1, 9));
+        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
+
+        world.hosts[A].latency = Duration::ZERO;
+        world.wait_for(dead).ok();
+        check(&mut world, B, "v", &[9]);
+    }
+}
+
+#[test]
+fn a_halted_write_does_not_begin_though_its_host_holds_the_volume() {
+    let mut world = World::new(6);
+    world.create("v", 4 * MIB).unwrap();
+    world.share(A, "v");
+    change(&mut world, 0..1, 1).unwrap();
+    assert!(!world.record("v").is_shared());
+    let [suspended, abandoned] = [(); 2].map(|()| Progress::default());
+    suspended.set_suspended(true);
+    abandoned.abandon();
+    let waiting = world.attempt(A, "v", request(0..1, 2), suspended.clone());
+    let dead = world.attempt(A, "v", request(0..1, 3), abandoned);
+    assert_eq!(world.wait_for(dead), Err(Error::Full));
+    world.run(5 * SECOND);
+    check(&mut world, A, "v", &[1]);
+
+    suspended.set_suspended(false);
+    assert_eq!(world.wait_for(waiting), Ok(Reply::Done));
+    check(&mut world, A, "v", &[2]);
 }

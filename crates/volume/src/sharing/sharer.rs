@@ -41,8 +41,11 @@ const STATUS_BLOCKS: u64 = 1 << 20;
 /// The most entries that one write has in flight.
 const MAX_ENTRIES: u64 = 64;
 
-/// How long an orphaned write's entry is sent, from its start. Most are stored by then, which spares a close.
-const ORPHANED_ENTRY_TIME: Duration = Duration::from_secs(2);
+/// How long a halted write's entry is sent, from its start. Most are stored by then, which spares a close.
+const HALTED_ENTRY_TIME: Duration = Duration::from_secs(2);
+
+/// How long after the members a manager may come back within reach, when a cut heals.
+const MAX_MANAGERS_LAG: Duration = Duration::from_secs(10);
 
 /// A write or a trim, or what is left of one.
 #[derive(Clone)]
@@ -291,6 +294,7 @@ impl Sharer {
         let Some((time, finds_room)) = progress
             .between_effects(self.while_open(log, first_round))
             .await?
+            .filter(|_| !progress.is_halted())
         else {
             return Ok(vec![change]);
         };
@@ -324,17 +328,9 @@ impl Sharer {
                 is_trim: piece.data.is_none(),
             };
             let data = piece.data.clone().unwrap_or_default();
-            let append = log.append((&self.key, grant.signed()), time, sectors, &data);
-            // A survivor that has seen nothing of the entry may take the same timestamp, and lose the tie.
-            let context = self.session().context();
-            let due = context.now() + ORPHANED_ENTRY_TIME;
-            let orphaned = async {
-                progress.orphaned().await;
-                context.sleep_until(due).await;
-                log.ask_for_close();
-            };
-            let given_up = first(self.closed(log), orphaned);
-            match first(append.map(|()| true), given_up.map(|()| false)).await {
+            let send = || log.append((&self.key, grant.signed()), time, sectors, &data);
+            let stored = self.store(log, send, progress).map(|()| true);
+            match first(stored, self.closed(log).map(|()| false)).await {
                 true => Ok(None),
                 false => self.left_by_close(piece, stamp).await,
             }
@@ -351,6 +347,48 @@ impl Sharer {
             rank.note_setback();
         }
         Ok(left.into_iter().flatten().chain(rest).collect())
+    }
+
+    /// Ends when a quorum has the entry that `send` stores.
+    ///
+    /// A survivor that has seen nothing of a dead client's entry may take the same timestamp, and lose the tie. So a
+    /// halted entry waits, and an abandoned one is left to a close. But its client may be alive, and must not wait for an absent manager.
+    async fn store<Sent: Future<Output = ()>>(
+        &self,
+        log: &SharedLog,
+        send: impl Fn() -> Sent,
+        progress: &Progress,
+    ) {
+        let context = self.session().context();
+        let due = context.now() + HALTED_ENTRY_TIME;
+        loop {
+            let halted = async {
+                progress.halted().await;
+                mutant!(sends_halted_entries => progress.orphaned().await);
+                context.sleep_until(due).await;
+            };
+            if first(send().map(|()| true), halted.map(|()| false)).await {
+                return;
+            }
+            if progress.resumed().await.is_err() {
+                break;
+            }
+        }
+
+        log.ask_for_close();
+        let without_manager = async {
+            loop {
+                log.next_time().await;
+                context.sleep(MAX_MANAGERS_LAG).await;
+                if log.is_close_overdue() {
+                    return send().await;
+                }
+            }
+        };
+        let orphaned = progress.orphaned().map(|()| true);
+        if first(orphaned, Box::pin(without_manager).map(|()| false)).await {
+            pending().await
+        }
     }
 
     /// The change of an entry that was given up, if the close of its log has dropped it.

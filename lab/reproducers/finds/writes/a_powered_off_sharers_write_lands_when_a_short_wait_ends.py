@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""A sharer's host is powered off while its write waits for 12 s. The write then undoes a survivor's (P1, P78).
+
+GUESTS: "A host may be fenced by powering it off ... what it writes wins." There is no proxy, and `behind_proxy = false`.
+The manager is stopped, and a real QEMU writes one place until its share of the log is used up. Its link goes down, and
+it dies. 8 s later the survivor overwrites that place, and the manager starts. In the control the survivor waits for 20 s.
+It needs a network namespace of its own.
+"""
+
+import re
+import time
+
+from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    NEAR,
+    guest_on_its_own_host,
+    run,
+)
+from rig import Cluster, M, Nbd, say
+from writes_kit import IS_CONTROL, main, restart_cleanly
+
+SIZE, SURVIVORS = 2 * M, b"Y" * 4096
+
+
+def case() -> str | None:
+    with Cluster(gateways=2, capacity=[100 * M] * 6, tcp=True, direct=True) as c:
+        port = c.port + 3
+        c.sh("volume", "create", "v", "--size", "16M")
+        uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
+        c.edit("g0", lambda text: text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        restart_cleanly(c, "g0")
+        c.wait(lambda: c.log("g0").count("serving v") > 1)
+        guest, there = guest_on_its_own_host(c, re.sub("//[^/]*", f"//{NEAR}:{port}", uri))
+        survivor = Nbd(others_uri)
+        guest.write([0], 4096)
+        assert not any(guest.carry_on(c)) and not survivor.write(8 * M, SURVIVORS)
+        time.sleep(1)
+
+        c.kill("manager")
+        while guest.is_at_rest():
+            guest.write([0], SIZE)
+            end = time.time() + 2
+            c.wait(lambda end=end: guest.is_at_rest() or time.time() > end)
+        run(f"{there} ip link set far down")
+        c.kill("qemu")
+        time.sleep(20 if IS_CONTROL else 8)
+
+        places = range(0, SIZE, SIZE // 8)
+        assert not any(survivor.write(place, SURVIVORS) for place in places)
+        say("the survivor's writes are acknowledged")
+        c.start("manager")
+        c.wait(lambda: c.metric(0, "requests_in_progress") == 0)
+        if lost := sum(survivor.read(place, 4096) != SURVIVORS for place in places):
+            return f"a guest whose host had been off for 8 s has undone {lost} acknowledged writes"
+
+
+main(case)
