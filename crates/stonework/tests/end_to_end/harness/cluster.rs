@@ -13,8 +13,9 @@ use super::command::binary;
 use super::{Disk, Run, TIMEOUT, connect, export_name, stonework};
 
 /// Shares follow capacity, and a server without one claims a part of the machine's free space,
-/// which other tests change all the time.
-const EQUAL_DISK: &str = "store.capacity_bytes = 2147483648";
+/// which other tests change all the time. So does one with a capacity, unless there is that much for
+/// every server of its cluster.
+const EQUAL_DISK: &str = "store.capacity_bytes = 536870912";
 
 /// Dereferences to the [`Fixture`], and through that to the cluster, which starts, kills and pauses
 /// nodes.
