@@ -946,6 +946,11 @@ pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
     needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
 }
 
+/// Whether the server is full, and its groups write past it. It then helps them to no quorum.
+pub(crate) fn is_outgrown(registry: &Registry, server: ServerId) -> bool {
+    is_full(registry, server) && is_undersized(registry, server)
+}
+
 /// Whether the volume needs more room to be written in full, and each of its groups has a full member.
 pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
     let is_closed = |share: &Share| {

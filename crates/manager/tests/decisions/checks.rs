@@ -19,7 +19,7 @@ fn with_missed_write() -> World {
     world
 }
 
-fn blockers(world: &mut World, server: &str) -> Vec<String> {
+pub fn blockers(world: &mut World, server: &str) -> Vec<String> {
     let (servers, within_ms) = (vec![server.into()], 3000);
     match world.admin(AdminRequest::CanStop { servers, within_ms }) {
         Ok(Reply::Blockers(blockers)) => blockers,

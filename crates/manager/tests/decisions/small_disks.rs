@@ -1,9 +1,10 @@
 //! When a server that is smaller than the others limits its groups.
 
-use stonework_control::Health;
 use stonework_control::message::AdminRequest;
+use stonework_control::{Health, RefusalKind};
 use stonework_volume::Error;
 
+use crate::checks::blockers;
 use crate::world::*;
 
 /// Six servers of 400 slots, of which the first have since shrunk to these sizes.
@@ -97,4 +98,25 @@ fn two_tiny_members_of_a_group_are_believed_even_in_one_rack() {
     world.open(A, "first");
     assert_eq!(world.fill(A, "first", 64, 1), Err(Error::Full));
     world.fill(A, "first", 8, 2).unwrap();
+}
+
+#[test]
+fn no_server_is_stopped_or_revoked_beside_a_full_one_that_its_groups_write_past() {
+    let mut world = shrunk_to(&[150]);
+    world.servers[0].is_faulty = true;
+    world.create_on(A, "v", 1024 * MIB);
+    world.fill(A, "v", 4, 1).unwrap();
+    world.wait_ok();
+    assert_eq!(blockers(&mut world, "s1"), [""; 0]);
+
+    // Its disk takes more than it claims, so it lacks nothing.
+    world.servers[0].disk.limit(400);
+    world.fill(A, "v", 48, 2).unwrap();
+    world.commit(A, "v");
+    world.run(5 * SECOND);
+    assert_eq!(blockers(&mut world, "s1"), ["s0 has a full disk"]);
+    assert_eq!(blockers(&mut world, "s0"), [""; 0]);
+    let (who, force) = ("s1".into(), false);
+    let revocation = world.admin(AdminRequest::Revoke { who, force });
+    assert_eq!(revocation, Err(RefusalKind::InUse));
 }
