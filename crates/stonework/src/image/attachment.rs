@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
@@ -23,6 +23,9 @@ const CONFIRMATION_SECONDS: u64 = 300;
 
 /// Time enough for a manager to restart.
 pub(super) const RESTART_SECONDS: u64 = 15;
+
+/// The manager detaches such a copy within half this time.
+const MAX_WAIT_FOR_KILLED_COPY: Duration = Duration::from_secs(60);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -184,6 +187,29 @@ pub(crate) fn node_names<'a>(
 }
 
 impl CopyMonitor<'_> {
+    /// Waits until the manager has detached any killed copy from the volume. One that is out of touch may
+    /// only be looking for the manager, so it is not fenced, and the wait also ends if it comes back.
+    pub(crate) fn await_killed_copies(&self, admin: &mut ManagerClient, name: &str) -> Result<()> {
+        let started = Instant::now();
+        let _waiting = Waiting::because(format!("{name} is attached to a copy that has gone"));
+        // The caller reports a volume that is missing, or still attached.
+        while let Ok(VolumeView { attachments, .. }) = admin.show_volume(name)
+            && !attachments.is_empty()
+            && started.elapsed() < MAX_WAIT_FOR_KILLED_COPY
+        {
+            let mut nodes = admin.list_nodes()?;
+            nodes.retain(|node| attachments.iter().any(|it| it.node == node.name));
+            // The manager may have removed one between the two questions.
+            let is_gone = nodes.len() < attachments.len();
+            if !is_gone && nodes.iter().all(|it| it.up || it.role != Role::Ephemeral) {
+                break;
+            }
+            ensure!(!self.interrupted.load(Relaxed), "interrupted");
+            thread::sleep(5 * POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
     pub(crate) fn await_snapshot(
         &self,
         admin: &mut ManagerClient,

@@ -31,7 +31,11 @@ impl Export {
     /// Returns once the image is durable, and the volume is detached again.
     pub fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let name = &self.volume;
-        let view = config.client()?.show_volume(&self.volume)?;
+        let mut admin = config.client()?;
+        if !self.live && !name.contains('@') {
+            monitor.await_killed_copies(&mut admin, name)?;
+        }
+        let view = admin.show_volume(name)?;
         let writers = node_names(
             view.attachments
                 .iter()

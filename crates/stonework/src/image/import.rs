@@ -165,6 +165,9 @@ impl OpenedImport {
         let attachment = EphemeralAttachment::begin(config, "import")?;
         let (name, image_bytes) = (self.import.volume.clone(), self.source.size_bytes);
         let Some(new) = &self.import.create else {
+            if !self.import.force {
+                monitor.await_killed_copies(&mut admin, &name)?;
+            }
             self.import.check_volume(&mut admin, image_bytes)?;
             return self.fill(&name, attachment, &mut monitor);
         };

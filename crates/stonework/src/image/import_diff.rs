@@ -72,6 +72,7 @@ impl ImportDiff {
             snapshot,
         });
         let mut admin = config.client()?;
+        monitor.await_killed_copies(&mut admin, name)?;
         self.check_volume(&mut admin, to.as_ref())?;
 
         let mut attachment = EphemeralAttachment::begin(config, "import")?;
