@@ -30,7 +30,7 @@ def play():
             if first[0] == "import":
                 copy.stdin.write(data[: 2 * M])
                 copy.stdin.flush()
-            assert comes_true(lambda: c.ask("volume", "show", first[1])["attachments"], 30)
+            assert comes_true(lambda name=first[1]: c.ask("volume", "show", name)["attachments"], 30)
             copy.send_signal(signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
             copy.wait()
             status, output = c.run("volume", *second)
