@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use stonework_mutant::mutant;
 use stonework_task::Signal;
-use stonework_wire::{Ask, Named, Priority, Reply};
+use stonework_wire::{Ask, Named};
 
 use crate::decide::Tally;
 use crate::shared_read::fetched_bytes;
@@ -91,19 +91,5 @@ impl SharedLog {
         let (inquiry, mut tally) = (self.inquiry(PATIENCE), Tally::new(named.name, false));
         let decision = inquiry.decide(&mut tally, self.body(Ask::Fetch(named)));
         Some((named, decision.await.ok()??.payload))
-    }
-
-    async fn confirm_open(&self) {
-        let mut round = self.0.session.round(Priority::Guest);
-        for seat in &self.volume().log.members {
-            round.send(seat.server, self.body(Ask::Time), Bytes::new());
-        }
-        let mut missing = self.code().witnesses() - usize::from(mutant!(few_own_witnesses));
-        while missing > 0 {
-            match round.next().await.result {
-                Ok(Reply::Time(..)) => missing -= 1,
-                _ => round.reject(),
-            }
-        }
     }
 }

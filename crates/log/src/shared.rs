@@ -162,6 +162,21 @@ impl SharedLog {
             .await;
     }
 
+    /// Ends when 2f+1 members have said that the log is open. No later log had begun when they were asked.
+    pub(crate) async fn confirm_open(&self) {
+        let mut round = self.0.session.round(Priority::Guest);
+        for seat in &self.volume().log.members {
+            round.send(seat.server, self.body(Ask::Time), Bytes::new());
+        }
+        let mut missing = self.code().witnesses() - usize::from(mutant!(few_own_witnesses));
+        while missing > 0 {
+            match round.next().await.result {
+                Ok(Reply::Time(..)) => missing -= 1,
+                _ => round.reject(),
+            }
+        }
+    }
+
     /// The first round of a write, which gives its timestamp.
     ///
     /// Whatever has ended is held by k correct members of any quorum, so the k-th highest timestamp covers that.

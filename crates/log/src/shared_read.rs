@@ -22,14 +22,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use stonework_map::{
-    AttachmentId, LogCode, LogId, Misbehaviour, Position, SECTOR_BYTES, ServerId, Volume,
+    AttachmentId, LogCode, Misbehaviour, Position, SECTOR_BYTES, ServerId, Volume,
 };
 use stonework_mutant::mutant;
 use stonework_task::{Room, first};
 use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply, Sectors};
 
 use crate::decide::{Asker, Counted, Inquiry, Overtaken, Poll, Tally};
-use crate::{SharedLog, replica};
+use crate::{Lookout, SharedLog, replica};
 
 /// How long a reader first waits for a quorum after a member has said `Collected`. It doubles with each
 /// attempt, so that a liar cannot keep a reader from hearing slow members.
@@ -54,14 +54,6 @@ const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(3);
 /// once it has passed over so many in one sector.
 const MAX_WARY_STEPS: usize = 16;
 
-/// One request's wariness, which lasts until a log is closed in which it has had a doubt. Every later log is
-/// younger than the request, and so has no entry of a writer that had died before. A liar that leaves entries
-/// in doubt thus costs a request one close at most.
-#[derive(Default)]
-pub struct Wariness {
-    doubted_in: Cell<Option<LogId>>,
-}
-
 /// What a shared log says about the first of some sectors.
 pub struct Reading {
     /// It covers the sectors below this, which are at least [`Ask::MAX_RUNS`] or all.
@@ -84,14 +76,14 @@ impl SharedLog {
         (self.0.close_needed_at.get()).is_some_and(|since| now >= since + MAX_WAIT_FOR_CLOSE)
     }
 
-    /// Reads sectors, of which there is at least one.
+    /// Reads sectors, of which there is at least one. With a `lookout` the read is wary.
     pub async fn read(
         &self,
         sectors: Range<u64>,
         wants_data: bool,
-        wariness: Option<&Wariness>,
+        lookout: Option<&Lookout>,
     ) -> Reading {
-        let by_quorum = self.read_by_quorum(sectors.clone(), wants_data, wariness);
+        let by_quorum = self.read_by_quorum(sectors.clone(), wants_data, lookout);
         let Some(own) = self.0.own_entries.get() else {
             return by_quorum.await;
         };
@@ -111,16 +103,8 @@ impl SharedLog {
         &self,
         sectors: Range<u64>,
         wants_data: bool,
-        wariness: Option<&Wariness>,
+        lookout: Option<&Lookout>,
     ) -> Reading {
-        let wariness = wariness.filter(|it| {
-            let has_outlasted_a_log = it
-                .doubted_in
-                .get()
-                .is_some_and(|log| log < self.volume().log.id);
-            !has_outlasted_a_log || mutant!(wary_for_ever)
-        });
-        mutant!(never_wary => let wariness = None);
         let (mut patience, mut restarts) = (FIRST_PATIENCE, 0);
         let count = sectors.end - sectors.start;
         let names_bytes = (count as usize).min(Ask::MAX_RUNS) * size_of::<Named>();
@@ -136,7 +120,7 @@ impl SharedLog {
                 patience,
                 latest_author: self.0.latest_author.get(),
                 wants_data,
-                wariness,
+                lookout,
                 end: Cell::new(sectors.end),
                 entries: RefCell::default(),
             };
@@ -183,7 +167,7 @@ struct Attempt<'a> {
     /// The latest attachment that was known when the attempt began.
     latest_author: AttachmentId,
     wants_data: bool,
-    wariness: Option<&'a Wariness>,
+    lookout: Option<&'a Lookout>,
     /// No quorum has spoken of the sectors from here on.
     end: Cell<u64>,
     entries: RefCell<BTreeMap<Named, Bytes>>,
@@ -197,7 +181,7 @@ impl Attempt<'_> {
     async fn run(&self, sectors: Range<u64>) -> Result<u32, Overtaken> {
         let (mut questions, mut rounds, mut depth) = (vec![(sectors, None)], 0, 0);
         while !questions.is_empty() {
-            if depth == MAX_WARY_STEPS && self.note_doubt() {
+            if depth == MAX_WARY_STEPS && self.is_wary() {
                 self.log.ask_for_close();
             }
             depth += 1;
@@ -218,6 +202,7 @@ impl Attempt<'_> {
         });
         let (mut poll, mut witnesses) = (self.inquiry.ask_all(question), Vec::new());
         (self.hear(&mut poll, (&sectors, below), &mut witnesses, 0)).await?;
+        self.lookout.inspect(|it| it.note_open(self.log));
         let mut found = self.candidates(&witnesses, &sectors);
         if !found.unproven.is_empty() {
             (self.hear(&mut poll, (&sectors, below), &mut witnesses, 1)).await?;
@@ -302,9 +287,9 @@ impl Attempt<'_> {
         let (code, mut checked) = (self.inquiry.code(), BTreeMap::new());
         let is_signed = |named: &Named| {
             let check = || self.is_signed(named, witnesses);
-            self.wariness.is_some() && *checked.entry(*named).or_insert_with(check)
+            self.is_wary() && *checked.entry(*named).or_insert_with(check)
         };
-        let believes_names = self.wariness.is_some()
+        let believes_names = self.is_wary()
             && witnesses.len() == code.quorum()
             && self.log.volume().log.quota_bytes > 0
             && !self.log.is_close_overdue()
@@ -388,7 +373,7 @@ impl Attempt<'_> {
             rounds += 1;
             let is_in_doubt =
                 counted.is_none() && !tally.is_refuted(code) && !self.log.is_close_overdue();
-            if !(is_in_doubt && self.note_doubt()) {
+            if !(is_in_doubt && self.is_wary()) {
                 return Ok((counted, rounds));
             }
 
@@ -403,10 +388,8 @@ impl Attempt<'_> {
         }
     }
 
-    /// Gives whether the reader is wary.
-    fn note_doubt(&self) -> bool {
-        let log = Some(self.log.volume().log.id);
-        self.wariness.inspect(|it| it.doubted_in.set(log)).is_some()
+    fn is_wary(&self) -> bool {
+        self.lookout.is_some() && !mutant!(never_wary)
     }
 
     /// A liar chooses its timestamp, so late answers may show its entry and miss a higher one that ended before the

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Either;
-use stonework_log::SharedLog;
+use stonework_log::{Lookout, SharedLog};
 use stonework_map::{
     AttachmentId, Credentials, Incarnation, Mode, NodeKey, Petition, PinId, SECTOR_BYTES,
 };
@@ -25,7 +25,7 @@ use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
 use crate::petitioner::Petitioner;
-use crate::sharing::{Change, Lookout, Sharer};
+use crate::sharing::{Change, Sharer};
 use crate::snapshot::Snapshot;
 use crate::watchdog::Watchdog;
 use crate::{Counters, Error, Holder, Progress, Reply, Request, Resources, Tuning};
@@ -597,18 +597,10 @@ impl State {
                     self.changed().until(|| !self.only_reads.get()).await;
                     None
                 }
-                Way::Shared(log) => {
-                    let look = async {
-                        match request {
-                            Request::Read { .. } => {
-                                self.sharer.read(&log, request.bytes(), lookout).await
-                            }
-                            Request::Difference { .. } => Err(Error::Refused),
-                            _ => Ok(self.sharer.status(&log, request.bytes(), lookout).await),
-                        }
-                    };
-                    self.sharer.while_open(&log, look).await
+                Way::Shared(_) if matches!(request, Request::Difference { .. }) => {
+                    Some(Err(Error::Refused))
                 }
+                Way::Shared(log) => self.sharer.look(&log, &request, lookout).await,
             };
             if let Some(outcome) = outcome {
                 return outcome;

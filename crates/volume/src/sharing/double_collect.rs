@@ -7,34 +7,24 @@
 //! mixed block only if a quorum had all those entries when it was asked for the highest. Either its members have all
 //! named them, or the read has stored them, has asked again, and has found the same.
 //!
-//! Writers could keep a block changing for ever. So after a while the read has the log closed, and returns what a
-//! later log begins with, which was the block's value at a moment during the request.
+//! Writers could keep a block changing for ever. So after a while the read has the log closed, and then
+//! [returns a commit](stonework_log::Lookout).
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_log::{SharedLog, Wariness};
-use stonework_map::{BLOCK_BYTES, LogId, SECTOR_BYTES};
+use stonework_log::SharedLog;
+use stonework_map::{BLOCK_BYTES, SECTOR_BYTES};
 use stonework_mutant::mutant;
+use stonework_task::Context;
 use stonework_wire::Named;
 
 use super::overlay::touched;
 use crate::Error;
-use crate::commit::Committer;
-use crate::reader::load_committed;
 
 /// How long a block may keep changing before its reader has the log closed.
 const MAX_UNREST: Duration = Duration::from_secs(1);
-
-/// What one read or status remembers from one log to the next.
-#[derive(Default)]
-pub struct Lookout {
-    pub wariness: Wariness,
-    /// The first log in which a block has changed under the request. That log was open after the request began.
-    changed_in: Cell<Option<LogId>>,
-}
 
 /// One reading of some blocks.
 pub struct Collect {
@@ -63,63 +53,48 @@ impl Collect {
     }
 }
 
-impl Lookout {
-    /// Reads the blocks that these sectors touch. Gives them laid end to end, and the round trips.
-    pub async fn read(
-        &self,
-        (log, committer): (&SharedLog, &Committer),
-        sectors: Range<u64>,
-        collect: impl AsyncFn(Range<u64>) -> Result<Collect, Error>,
-    ) -> Result<(Vec<Bytes>, u32), Error> {
-        let blocks = touched(&sectors);
-        let first = collect(blocks.clone()).await?;
-        let step = u64::from(log.volume().block_bytes) / SECTOR_BYTES as u64;
-        let within = |it: u64| sectors.start.max(it * step)..sectors.end.min((it + 1) * step);
-        let all = (sectors.start / step..sectors.end.div_ceil(step)).map(within);
-        let mut mixed = Vec::from_iter(all.filter_map(|it| first.mixed(it)));
-        if mixed.is_empty() {
-            return Ok((first.items, first.rounds));
+/// Reads the blocks that these sectors touch. Gives them laid end to end, and the round trips.
+pub async fn read_until_stable(
+    log: &SharedLog,
+    context: &Context,
+    sectors: Range<u64>,
+    collect: impl AsyncFn(Range<u64>) -> Result<Collect, Error>,
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let blocks = touched(&sectors);
+    let first = collect(blocks.clone()).await?;
+    let step = u64::from(log.volume().block_bytes) / SECTOR_BYTES as u64;
+    let within = |it: u64| sectors.start.max(it * step)..sectors.end.min((it + 1) * step);
+    let all = (sectors.start / step..sectors.end.div_ceil(step)).map(within);
+    let mut mixed = Vec::from_iter(all.filter_map(|it| first.mixed(it)));
+    if mixed.is_empty() {
+        return Ok((first.items, first.rounds));
+    }
+
+    let (mut contents, mut rounds) = (first.items.concat(), first.rounds);
+    drop(first);
+    let bytes = |of: &Range<u64>, from: u64| {
+        (of.start - from) as usize * BLOCK_BYTES..(of.end - from) as usize * BLOCK_BYTES
+    };
+    let due = context.now() + MAX_UNREST;
+
+    while let Some((lowest, highest)) = mixed.first().zip(mixed.last()) {
+        let span = touched(&(lowest.sectors.start..highest.sectors.end));
+        let next = Box::pin(collect(span.clone())).await?;
+        let found = next.items.concat();
+        rounds += next.rounds;
+        for last in std::mem::take(&mut mixed) {
+            let own = touched(&last.sectors);
+            contents[bytes(&own, blocks.start)].copy_from_slice(&found[bytes(&own, span.start)]);
+            mixed.extend((next.mixed(last.sectors)).filter(|it| it.entries != last.entries));
         }
 
-        let (mut contents, mut rounds) = (first.items.concat(), first.rounds);
-        drop(first);
-        let bytes = |of: &Range<u64>, from: u64| {
-            (of.start - from) as usize * BLOCK_BYTES..(of.end - from) as usize * BLOCK_BYTES
-        };
-        let (context, id) = (committer.session().context(), log.volume().log.id);
-        let due = context.now() + MAX_UNREST;
-
-        while let Some((lowest, highest)) = mixed.first().zip(mixed.last()) {
-            if self.changed_in.get().is_some_and(|it| it < id) && !mutant!(collects_for_ever) {
-                for own in mixed.iter().map(|it| touched(&it.sectors)) {
-                    let (items, _) = Box::pin(load_committed(committer, own.clone())).await?;
-                    contents[bytes(&own, blocks.start)].copy_from_slice(&items.concat());
-                }
+        if !mixed.is_empty() && context.now() >= due {
+            log.ask_for_close();
+            // Reads must go on without a manager. Each sector is still linearizable.
+            if log.is_close_overdue() {
                 break;
             }
-
-            let span = touched(&(lowest.sectors.start..highest.sectors.end));
-            let next = Box::pin(collect(span.clone())).await?;
-            let found = next.items.concat();
-            rounds += next.rounds;
-            for last in std::mem::take(&mut mixed) {
-                let own = touched(&last.sectors);
-                contents[bytes(&own, blocks.start)]
-                    .copy_from_slice(&found[bytes(&own, span.start)]);
-                mixed.extend((next.mixed(last.sectors)).filter(|it| it.entries != last.entries));
-            }
-
-            if !mixed.is_empty() {
-                self.changed_in.update(|first| first.or(Some(id)));
-                if context.now() >= due {
-                    log.ask_for_close();
-                    // Reads must go on without a manager. Each sector is still linearizable.
-                    if log.is_close_overdue() {
-                        break;
-                    }
-                }
-            }
         }
-        Ok((vec![contents.into()], rounds))
     }
+    Ok((vec![contents.into()], rounds))
 }

@@ -15,6 +15,5 @@ pub mod room;
 mod seniority;
 mod sharer;
 
-pub use double_collect::Lookout;
 pub use overlay::replay;
 pub use sharer::{Change, Sharer};

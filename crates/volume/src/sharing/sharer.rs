@@ -13,13 +13,13 @@ use futures::future::{join, join_all, maybe_done, try_join_all};
 use futures::lock::Mutex;
 use stonework_index::Stamp;
 use stonework_log::replica::BLOCK_SECTORS;
-use stonework_log::{SharedLog, Wariness};
+use stonework_log::{Lookout, SharedLog};
 use stonework_map::{BLOCK_BYTES, Declined, Mode, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
-use super::double_collect::{Collect, Lookout};
+use super::double_collect::{Collect, read_until_stable};
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
 use super::seniority::{Rank, Seniority};
 use crate::commit::Committer;
@@ -30,7 +30,7 @@ use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
 use crate::space::quota_parts;
 use crate::watchdog::Watchdog;
-use crate::{Counters, Error, Progress, Reply, Resources};
+use crate::{Counters, Error, Progress, Reply, Request, Resources};
 
 /// The most sectors of which one question to the log is sure to tell.
 const READ_SECTORS: u64 = Ask::MAX_RUNS as u64;
@@ -233,44 +233,50 @@ impl Sharer {
         self.closed(log).await;
     }
 
-    /// The outcome of a read or a status, unless the log is found closed first. The index shows the
-    /// session's newest commit, which is the log's initial value only until then.
-    pub async fn while_open<T>(&self, log: &SharedLog, look: impl Future<Output = T>) -> Option<T> {
-        let outcome = first(look.map(Some), self.closed(log).map(|()| None)).await;
-        outcome.filter(|_| self.is_open(log))
-    }
-
-    /// Reads a range that is not empty.
-    pub async fn read(
+    /// The outcome of a read or a status of a range that is not empty, unless it must be tried again.
+    pub async fn look(
         &self,
         log: &SharedLog,
-        bytes: Range<u64>,
+        request: &Request,
         lookout: &Lookout,
-    ) -> Result<Reply, Error> {
-        let sectors = bytes.start / SECTOR_BYTES as u64..bytes.end.div_ceil(SECTOR_BYTES as u64);
-        // No cut falls within a block of the size that the volume reads atomically.
-        let lots = sectors.start / READ_SECTORS..sectors.end.div_ceil(READ_SECTORS);
-        let within = |lot: u64| {
-            sectors.start.max(lot * READ_SECTORS)..sectors.end.min((lot + 1) * READ_SECTORS)
+    ) -> Option<Result<Reply, Error>> {
+        if lookout.is_older_than(log) {
+            return Box::pin(self.look_at_commits(request)).await;
+        }
+        let look = async {
+            lookout.enter(log).await;
+            let bytes = request.bytes();
+            if let Request::Status { .. } = request {
+                let found = self.locate(log, status_blocks(&bytes), Some(lookout)).await;
+                return Ok(spans_of(found, bytes));
+            }
+            let collect = async |blocks| self.load(log, blocks, Some(lookout)).await;
+            let context = self.session().context();
+            read_in_lots(bytes, |lot| read_until_stable(log, context, lot, &collect)).await
         };
-        let collect = async |blocks| self.load(log, blocks, Some(&lookout.wariness)).await;
-        let loads = lots.map(|lot| lookout.read((log, &self.committer), within(lot), &collect));
-        let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
-        Ok(reply_of(
-            bytes,
-            items.concat(),
-            rounds.into_iter().max().unwrap_or(0),
-        ))
+        self.while_open(log, look).await
     }
 
-    /// Tells holes from data, from the start of a range that is not empty.
-    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>, lookout: &Lookout) -> Reply {
-        let blocks = blocks_of(&bytes);
-        let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
-        spans_of(
-            self.locate(log, blocks, Some(&lookout.wariness)).await,
-            bytes,
-        )
+    /// No close interrupts this. It gives up once a holder has the volume, since only the commit of a shared log is
+    /// known to be that log's initial value.
+    async fn look_at_commits(&self, request: &Request) -> Option<Result<Reply, Error>> {
+        let look = async {
+            let bytes = request.bytes();
+            if let Request::Status { .. } = request {
+                let found = locate_committed(&self.committer, status_blocks(&bytes)).await;
+                return Ok(spans_of(found, bytes));
+            }
+            read_in_lots(bytes, |lot| load_committed(&self.committer, touched(&lot))).await
+        };
+        let is_held = || self.session().volume().log.sharing.is_none();
+        first(self.changed().until(is_held).map(|()| None), look.map(Some)).await
+    }
+
+    /// The outcome of a look at the log, unless the log is found closed first. The index shows the
+    /// session's newest commit, which is the log's initial value only until then.
+    async fn while_open<T>(&self, log: &SharedLog, look: impl Future<Output = T>) -> Option<T> {
+        let outcome = first(look.map(Some), self.closed(log).map(|()| None)).await;
+        outcome.filter(|_| self.is_open(log))
     }
 
     /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
@@ -495,11 +501,11 @@ impl Sharer {
         &self,
         log: &SharedLog,
         blocks: Range<u64>,
-        wariness: Option<&Wariness>,
+        lookout: Option<&Lookout>,
     ) -> Result<Collect, Error> {
         let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
         let meanwhile = committed.as_mut().then(|()| pending());
-        let reading = first(log.read(sectors_of(&blocks), true, wariness), meanwhile).await;
+        let reading = first(log.read(sectors_of(&blocks), true, lookout), meanwhile).await;
         assert_eq!(reading.end, sectors_of(&blocks).end);
 
         let is_unchanged = reading.entries.is_empty();
@@ -544,10 +550,10 @@ impl Sharer {
         &self,
         log: &SharedLog,
         blocks: Range<u64>,
-        wariness: Option<&Wariness>,
+        lookout: Option<&Lookout>,
     ) -> Extents {
         let committed = locate_committed(&self.committer, blocks.clone());
-        let names = (log.read(sectors_of(&blocks), false, wariness)).map(|it| (it.end, it.entries));
+        let names = (log.read(sectors_of(&blocks), false, lookout)).map(|it| (it.end, it.entries));
         let ((end, entries), mut found) = join(names, committed).await;
 
         let end = (blocks.start + found.blocks()).min(end / BLOCK_SECTORS);
@@ -591,6 +597,28 @@ impl Sharer {
     fn changed(&self) -> &Signal {
         self.session().changed()
     }
+}
+
+/// Reads a range that is not empty. `load` gives the blocks that some sectors touch, and the round trips.
+async fn read_in_lots<Load: Future<Output = Result<(Vec<Bytes>, u32), Error>>>(
+    bytes: Range<u64>,
+    load: impl Fn(Range<u64>) -> Load,
+) -> Result<Reply, Error> {
+    let sectors = bytes.start / SECTOR_BYTES as u64..bytes.end.div_ceil(SECTOR_BYTES as u64);
+    // No cut falls within a block of the size that the volume reads atomically.
+    let lots = sectors.start / READ_SECTORS..sectors.end.div_ceil(READ_SECTORS);
+    let within =
+        |lot: u64| sectors.start.max(lot * READ_SECTORS)..sectors.end.min((lot + 1) * READ_SECTORS);
+    let loads = lots.map(within).map(load);
+    let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
+    let rounds = rounds.into_iter().max().unwrap_or(0);
+    Ok(reply_of(bytes, items.concat(), rounds))
+}
+
+/// The blocks that a block status of these bytes covers at most.
+fn status_blocks(bytes: &Range<u64>) -> Range<u64> {
+    let blocks = blocks_of(bytes);
+    blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS)
 }
 
 fn takes_new_blocks(log: &SharedLog) -> bool {
