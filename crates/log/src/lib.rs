@@ -11,6 +11,7 @@
 mod append;
 mod decide;
 mod fence_check;
+mod findings;
 mod lookout;
 mod own_entries;
 mod recover;
@@ -21,9 +22,9 @@ mod tops;
 
 pub use append::{Entry, append, charge};
 pub use fence_check::FenceCheck;
+pub use findings::Reading;
 pub use lookout::Lookout;
 pub use recover::{Recovered, drop_entries, recover};
 pub use shared::SharedLog;
-pub use shared_read::Reading;
 pub use stonework_wire::EntryKind;
 pub use tops::Tops;

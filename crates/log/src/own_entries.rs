@@ -8,7 +8,7 @@
 //! may yet drop it, so neither the new contents nor the old are safe.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use stonework_task::Signal;
 use stonework_wire::{Ask, Named};
 
 use crate::decide::Tally;
-use crate::shared_read::fetched_bytes;
+use crate::findings::Findings;
 use crate::{Reading, SharedLog, Tops};
 
 /// How long an entry's members get once one has said that it is overwritten, and how long a new attempt then waits.
@@ -66,30 +66,30 @@ impl SharedLog {
     ) -> Reading {
         loop {
             let named = own.settled(&sectors).await;
-            let bytes = fetched_bytes(self.code(), named.iter().filter(|_| wants_data));
+            let findings = Findings::new(self.code(), sectors.clone(), wants_data);
+            let bytes = findings.needed_bytes(findings.fetched_bytes(&named));
             let room = self.0.own_reads.take(bytes).await;
-            let loads = named.into_iter().map(|it| self.load_own(it, wants_data));
-            let ((), entries) = join(self.confirm_open(), join_all(loads)).await;
-            if let Some(entries) = entries.into_iter().collect::<Option<BTreeMap<_, _>>>() {
-                return Reading {
-                    end: sectors.end,
-                    entries,
-                    rounds: 2,
-                    room,
-                };
+            let loads = named.into_iter().map(async |named| {
+                let _turn = findings.turn_of(&named).await;
+                let payload = self.load_own(named, wants_data).await;
+                payload.map(|it| findings.add(named, &it))
+            });
+            let ((), outcomes) = join(self.confirm_open(), join_all(loads)).await;
+            if outcomes.iter().all(Option::is_some) {
+                return findings.into_reading(sectors.end, 2, room);
             }
-            drop(room);
+            drop((findings, room));
             self.0.session.context().sleep(PATIENCE).await;
         }
     }
 
-    /// It is `None` if the entry has been overwritten since.
-    async fn load_own(&self, named: Named, wants_data: bool) -> Option<(Named, Bytes)> {
+    /// The entry's payload, unless it has been overwritten since.
+    async fn load_own(&self, named: Named, wants_data: bool) -> Option<Bytes> {
         if !wants_data || named.sectors.is_trim {
-            return Some((named, Bytes::new()));
+            return Some(Bytes::new());
         }
         let (inquiry, mut tally) = (self.inquiry(PATIENCE), Tally::new(named.name, false));
         let decision = inquiry.decide(&mut tally, self.body(Ask::Fetch(named)));
-        Some((named, decision.await.ok()??.payload))
+        Some(decision.await.ok()??.payload)
     }
 }

@@ -21,15 +21,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use stonework_map::{
-    AttachmentId, LogCode, Misbehaviour, Position, SECTOR_BYTES, ServerId, Volume,
-};
+use stonework_map::{AttachmentId, LogCode, Misbehaviour, Position, ServerId, Volume};
 use stonework_mutant::mutant;
 use stonework_task::{Room, first};
-use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply, Sectors};
+use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply};
 
 use crate::decide::{Asker, Counted, Inquiry, Overtaken, Poll, Tally};
-use crate::{Lookout, SharedLog, replica};
+use crate::findings::Findings;
+use crate::{Lookout, Reading, SharedLog, replica};
 
 /// How long a reader first waits for a quorum after a member has said `Collected`. It doubles with each
 /// attempt, so that a liar cannot keep a reader from hearing slow members.
@@ -53,21 +52,6 @@ const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(3);
 /// A lying writer and a lying member can show signed entries without end, so a reader has the log closed
 /// once it has passed over so many in one sector.
 const MAX_WARY_STEPS: usize = 16;
-
-/// What a shared log says about the first of some sectors.
-pub struct Reading {
-    /// It covers the sectors below this, which are at least [`Ask::MAX_RUNS`] or all.
-    pub end: u64,
-    /// Each sector has the highest of these that covers it, or else the contents of the last commit. An
-    /// entry that was found for one sector applies to the others too, so no write is seen in part.
-    ///
-    /// If no data were wanted, the entries that write have no payload, and may never take effect.
-    pub entries: BTreeMap<Named, Bytes>,
-    /// The round trips that it has taken.
-    pub rounds: u32,
-    /// What the entries are charged to.
-    pub room: Room,
-}
 
 impl SharedLog {
     /// Whether a request has long needed the log to be closed, and no manager has answered.
@@ -114,7 +98,8 @@ impl SharedLog {
             let room = self.0.reads.take(room_bytes).await;
             let attempt = Attempt {
                 room: RefCell::new(room),
-                needed_bytes: Cell::new(0),
+                enclosed_bytes: Cell::new(0),
+                fetched_bytes: Cell::new(0),
                 log: self,
                 inquiry: self.inquiry(patience),
                 patience,
@@ -122,18 +107,14 @@ impl SharedLog {
                 wants_data,
                 lookout,
                 end: Cell::new(sectors.end),
-                entries: RefCell::default(),
+                findings: Findings::new(self.code(), sectors.clone(), wants_data),
             };
             if let Ok(rounds) = attempt.run(sectors.clone()).await {
-                return Reading {
-                    end: attempt.end.get(),
-                    entries: attempt.entries.take(),
-                    rounds: restarts + rounds,
-                    room: attempt.room.into_inner(),
-                };
+                let (end, room) = (attempt.end.get(), attempt.room.into_inner());
+                return attempt.findings.into_reading(end, restarts + rounds, room);
             }
-            if attempt.needed_bytes.get() > room_bytes {
-                room_bytes = 2 * attempt.needed_bytes.get();
+            if attempt.needed_bytes() > room_bytes {
+                room_bytes = 2 * attempt.needed_bytes();
             }
             patience = (patience * 2).min(LAST_PATIENCE);
             restarts += 2;
@@ -170,10 +151,11 @@ struct Attempt<'a> {
     lookout: Option<&'a Lookout>,
     /// No quorum has spoken of the sectors from here on.
     end: Cell<u64>,
-    entries: RefCell<BTreeMap<Named, Bytes>>,
+    findings: Findings,
     room: RefCell<Room>,
-    /// What the answers so far and the entries that they call for take.
-    needed_bytes: Cell<usize>,
+    /// What the answers so far take, and the entries that they call for.
+    enclosed_bytes: Cell<usize>,
+    fetched_bytes: Cell<usize>,
 }
 
 impl Attempt<'_> {
@@ -218,7 +200,7 @@ impl Attempt<'_> {
                 (named.sectors.start, named.sectors.end) =
                     (runs[0].start, runs[runs.len() - 1].end);
                 named.sectors.is_trim = false;
-                self.entries.borrow_mut().insert(named, Bytes::new());
+                self.findings.add(named, &[]);
             }
         }
         self.make_room(&witnesses, candidates.keys())?;
@@ -298,8 +280,7 @@ impl Attempt<'_> {
         candidates(code, witnesses, sectors, is_signed, believes_names)
     }
 
-    /// Each sector may be that of another entry, which comes whole, from every member. A read that waited for
-    /// more room while it holds some might wait for ever, so it starts again instead.
+    /// A read that waited for more room while it holds some might wait for ever, so it starts again instead.
     fn make_room<'a>(
         &self,
         witnesses: &[Witness],
@@ -307,12 +288,16 @@ impl Attempt<'_> {
     ) -> Result<(), Overtaken> {
         let enclosed = witnesses.iter().flat_map(|it| it.enclosed.values());
         let enclosed_bytes: usize = enclosed.map(|(_, fragments)| fragments.len()).sum();
-        let entry_bytes =
-            fetched_bytes(self.inquiry.code(), candidates.filter(|_| self.wants_data));
+        let fetched_bytes = self.findings.fetched_bytes(candidates);
 
-        (self.needed_bytes).update(|bytes| bytes + enclosed_bytes + entry_bytes);
-        let has_room = self.room.borrow_mut().grow_to(self.needed_bytes.get());
+        self.enclosed_bytes.update(|bytes| bytes + enclosed_bytes);
+        self.fetched_bytes.update(|bytes| bytes + fetched_bytes);
+        let has_room = self.room.borrow_mut().grow_to(self.needed_bytes());
         has_room.then_some(()).ok_or(Overtaken)
+    }
+
+    fn needed_bytes(&self) -> usize {
+        self.enclosed_bytes.get() + self.findings.needed_bytes(self.fetched_bytes.get())
     }
 
     /// Whether the candidate counts, in which case q members now have it; and the round trips.
@@ -323,10 +308,11 @@ impl Attempt<'_> {
         has_descended: bool,
     ) -> Result<(bool, u32), Overtaken> {
         if !self.wants_data && !candidate.sectors.is_trim {
-            self.entries.borrow_mut().insert(candidate, Bytes::new());
+            self.findings.add(candidate, &[]);
             return Ok((true, 0));
         }
 
+        let _turn = self.findings.turn_of(&candidate).await;
         let names_it = |witness: &&Witness| witness.named.binary_search(&candidate).is_ok();
         let needed = self.inquiry.code().quorum() - usize::from(mutant!(few_agree));
         let is_agreed = witnesses.iter().filter(names_it).count() >= needed;
@@ -350,7 +336,7 @@ impl Attempt<'_> {
             self.log.write_back(&counted).await;
             rounds += 1;
         }
-        self.entries.borrow_mut().insert(candidate, counted.payload);
+        self.findings.add(candidate, &counted.payload);
         Ok((true, rounds))
     }
 
@@ -425,13 +411,6 @@ impl Attempt<'_> {
                 .ok()?
         })
     }
-}
-
-/// What these entries take, with every member's fragment.
-pub(crate) fn fetched_bytes<'a>(code: LogCode, entries: impl Iterator<Item = &'a Named>) -> usize {
-    let written = entries.map(|it| it.sectors).filter(|it| !it.is_trim);
-    let sectors = written.map(|it| it.end.saturating_sub(it.start).min(Sectors::MAX_WRITTEN));
-    sectors.sum::<u64>() as usize * SECTOR_BYTES * (code.width() + code.data()) / code.data()
 }
 
 /// The enclosed replicas with their fragments, as far as they are well formed and of the record's log.

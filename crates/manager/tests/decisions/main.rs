@@ -28,6 +28,7 @@ mod manager_snapshots;
 mod membership;
 mod neighbours;
 mod new_volumes;
+mod overlaps;
 mod overtaking;
 mod pins_after_restores;
 mod pins_on_full_disks;

@@ -105,7 +105,7 @@ pub struct Host {
     pub is_deaf: bool,
     /// How long its requests take to reach a server.
     pub latency: Duration,
-    in_transit: VecDeque<(Instant, Option<Endpoint>, stonework_wire::Request)>,
+    pub in_transit: VecDeque<(Instant, Option<Endpoint>, stonework_wire::Request)>,
     pub watch_responses: usize,
     holders: BTreeMap<VolumeId, (AttachmentId, Holder)>,
     handles: BTreeMap<VolumeId, (AttachmentId, Handle)>,

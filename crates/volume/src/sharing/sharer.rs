@@ -509,7 +509,7 @@ impl Sharer {
         assert_eq!(reading.end, sectors_of(&blocks).end);
 
         let is_unchanged = reading.entries.is_empty();
-        let unconfirmed = reading.entries.keys().filter(|_| reading.rounds > 1);
+        let unconfirmed = reading.entries.iter().filter(|_| reading.rounds > 1);
         let unconfirmed = unconfirmed.copied().collect();
         let collect = |items, rounds| Collect {
             items,
@@ -518,8 +518,7 @@ impl Sharer {
         };
         // The commit's servers may be silent, and must then hold up only reads that have entries in hand.
         let _room = (!is_unchanged).then_some(reading.room);
-        let overlay =
-            Overlay::new((reading.entries.into_iter()).map(|(named, data)| (named.sectors, data)));
+        let overlay = Overlay::new(reading.runs);
         let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
         let (mut contents, mut rounds) = (Vec::new(), reading.rounds);
 
@@ -557,7 +556,7 @@ impl Sharer {
         let ((end, entries), mut found) = join(names, committed).await;
 
         let end = (blocks.start + found.blocks()).min(end / BLOCK_SECTORS);
-        for (number, named) in (1..).zip(entries.keys()) {
+        for (number, named) in (1..).zip(&entries) {
             let (changed, place) = match named.sectors.is_trim {
                 true => (filled(&named.sectors.range()), Place::Zeros),
                 false => (touched(&named.sectors.range()), Place::Invalid),
