@@ -20,4 +20,4 @@ With no manager it gives up after four seconds, as in [2302](2302-a-dead-sharers
 
 **What remains** is [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md).
 
-**Tests.** `two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors` with the mutant `collects_once`, and `a_writer_that_keeps_changing_a_sector_does_not_detain_a_reader_of_its_block` with `collects_for_ever`.
+**Tests.** `two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors` with the mutant `collects_once`, and `a_writer_that_keeps_changing_a_sector_does_not_detain_a_reader_of_its_block`.

@@ -413,3 +413,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2845](2845-a-long-write-gives-a-tcp-sharer-eio.md) | A long write gives a TCP sharer EIO |
 | [2846](2846-a-clean-restart-gave-eio-to-throttled-writes.md) | A clean restart gave EIO to a sharer's writes that waited for the rate limit |
 | [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) | The entry of a sharer that died unseen undoes a survivor's write |
+| [2890](2890-a-busy-guest-starves-a-large-read.md) | A busy guest starves a large read |
+| [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |

@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Twelve volumes each have a reader, and a guest that writes 64 KiB 1,900 times, each time from one sector further on.
 Each guest then reads 1 MiB at a time, and the gateway passes `memory_bytes` (P61). The manager is stopped, so no log is closed.
 
