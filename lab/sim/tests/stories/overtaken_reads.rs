@@ -45,7 +45,7 @@ fn a_reader_that_has_slept_through_a_close_does_not_miss_the_next_logs_write() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
         let news = story.hold_for(reader, Site::Learn, Story::ALL);
-        close(story);
+        story.step(Action::Reclose);
         let write = story.write(writer, 0);
         assert!(story.must_end(write));
 
