@@ -23,7 +23,7 @@ And the entry of a live client that had waited for 20 s was dropped, which left 
 **Cost.** Over TCP, unless `behind_proxy = false`, a sharer whose write makes no progress for 20 s loses its connection, with the errors that this brings ([2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md)).
 If a lost client's entry cannot be stored in two seconds, the next connection to that attachment waits for a close, and so for a manager.
 
-**What remains** is of the kind of [2302](2302-a-dead-sharers-write-lands-on-a-later-acknowledged-one.md): an entry that is under way when its client dies unseen, or whose gateway is paused just before it sends. Entries 2841 to 2847 and [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) tell what this fix missed and broke.
+**What remains** is of the kind of [2302](2302-a-dead-sharers-write-lands-on-a-later-acknowledged-one.md): an entry that is under way when its client dies unseen, or whose gateway is paused just before it sends. Entries 2841 to 2848 and [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) tell what this fix missed and broke.
 
 **Tests.** `an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends`, `a_sharer_is_lost_at_its_hang_up_unless_it_has_said_that_it_is_leaving`, and in `lab/reproducers/finds`,
 `a_killed_sharers_write_waits_for_the_manager_and_undoes_a_survivors.py`, `a_killed_sharers_write_lands_when_its_gateways_cut_heals.py`,

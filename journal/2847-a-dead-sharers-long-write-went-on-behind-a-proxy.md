@@ -6,7 +6,7 @@
 
 **Cause.** The 20 s of [2641](2641-a-killed-sharers-write-outlived-its-wait.md) began anew whenever the write made progress, which says nothing of its client.
 
-**Fix.** Behind a proxy they count from the connection's last input, or the last start of a request. So a guest that sends anything keeps its waiting writes, and a dead one's end in time.
+**Fix.** Behind a proxy they count from the connection's last input. So a guest that sends anything keeps its waiting writes, and a dead one's end in time.
 
 **Cost.** Over TCP, unless `behind_proxy = false`, a write that takes over 20 s while its client sends nothing gets EIO, even with no fault ([2845](2845-a-long-write-gives-a-tcp-sharer-eio.md)). The error was preferred to the loss.
 

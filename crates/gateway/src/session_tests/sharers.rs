@@ -257,6 +257,31 @@ fn behind_a_proxy_a_write_goes_on_for_20_s_after_its_clients_last_input_whatever
     }
 }
 
+#[test]
+fn a_dead_sharers_write_that_has_waited_behind_its_old_connection_does_not_begin() {
+    for (path, seconds) in [(Path::Proxied, 20), (Path::Direct, 2)] {
+        let gateway = gateway(path);
+        let mut old = gateway.connect();
+        let first = old.write(0);
+        close(&mut old);
+        old.turn();
+
+        let mut dead = gateway.connect();
+        assert!(dead.write(4096).is_empty());
+        if path == Path::Direct {
+            dead.request(CMD_DISC, 0, 0, &[]);
+            close(&mut dead);
+        }
+        dead.turn();
+        dead.skipped = Duration::from_secs(seconds);
+        old.finish(first, Ok(Reply::Done));
+
+        let write = [(); 3].iter().flat_map(|()| dead.turn()).next().unwrap();
+        (dead.session).review_presence(&write.ticket, Instant::now() + dead.skipped);
+        assert!(write.ticket.progress.is_abandoned());
+    }
+}
+
 /// An open bug. The proxy of a live client that awaits its reply is just as silent.
 #[test]
 #[should_panic(expected = "a dead sharer's write may land on a survivor's")]

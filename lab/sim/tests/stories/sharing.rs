@@ -28,7 +28,7 @@ fn read_without<const N: usize>(
 fn first_sectors(story: &mut Story, read: stonework_lab_sim::Call) -> [Vec<u8>; 2] {
     story.must_succeed(read.clone());
     let Some(Ok(Reply::Read { data, .. })) = read.outcome() else {
-        panic!("a promise is broken: a read has not ended")
+        panic!("a promise is broken: Stall: a read has not ended")
     };
     let data = data.into_bytes();
     [0, 512].map(|start| data[start..][..512].to_vec())
@@ -299,7 +299,7 @@ fn two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors() {
         let written = [slow_read, read].map(|it| first_sectors(story, it).map(|it| it != [0; 512]));
         assert!(
             written != [[true, false], [false, true]],
-            "a promise is broken: each read has only the write that the other lacks"
+            "a promise is broken: Wrong: each read has only the write that the other lacks"
         );
     });
 }
