@@ -32,6 +32,8 @@ MAX_ROUNDS = 40
 ROUNDS_AT_A_CLOSE = 12
 # PROTOCOL.md has a shared log closed once it has had entries for so long.
 SHARED_LOG_SECONDS = 30
+# A close and the next log take two generations or three.
+MAX_GENERATIONS_PER_CLOSE = 3
 COLD_READ_ROUNDS = 2
 
 
@@ -393,9 +395,8 @@ def round_trips(c: Rig) -> None:
     began = time.monotonic()
     c.must_end("P45", "the gateway has restarted", [(each, WRITE, 1, 1) for each in c.attached])
     c.heal()
-    generations = [generation()]
     logs_used = lambda: int(c.metric(gateway_of(sharer), "gateway_shared_logs_total"))
-    first_log = logs_used()
+    first_log, generations = logs_used(), [generation()]
     for who, attachment in ("a holder's", holder), ("a sharer's", sharer):
         must_take(COLD_READ_ROUNDS, f"{who} reads with a cold index", attachment, READ, 1)
         for size, count in ("small", 1), ("large", 64):
@@ -411,3 +412,8 @@ def round_trips(c: Rig) -> None:
     write_until_a_close("large", 64)
     closes, seconds = logs_used() - first_log, time.monotonic() - began
     c.verdict("P14", 2 <= closes <= seconds / SHARED_LOG_SECONDS, f"the shared log was closed {closes} times in {seconds:.0f} s")
+
+    # A sharer that idles misses logs, but the volume's generations miss none. This write uses the log that follows the last close.
+    c.must_end("P14", "the closes are over", [(sharer, WRITE, 0, 1)])
+    logs, passed = logs_used() - first_log, generations[-1] - generations[0]
+    c.verdict("P14", passed <= MAX_GENERATIONS_PER_CLOSE * logs, f"{passed} generations have passed for {logs} logs")
