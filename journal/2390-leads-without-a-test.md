@@ -29,6 +29,5 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | Seen: at 512 MiB, large reads got no whole answer for 30 to 60 s beside another connection's 300 small ones. A simpler script did not show it. | 2322 |
 | The steward's closes have no window for their answers. | 2320 |
 | A snapshot's closed attachment may get a live holder on its node deposed. | 2219 |
-| A change of mode waits for a manager after its quorums have answered, so those answers may be old. | 2308 |
 
 Two earlier bugs did not show again, and no fix of them is known: journals that keep space after a deletion (one run), and a group that stays `rebuilding` in `replaced_witness` (eight runs).

@@ -6,6 +6,9 @@
 
 **Cause.** A new epoch fences a shared log, since readers could no longer write its entries back. That record does not wait for quorums.
 
-**Open.** No fix has been tried. The command would have to wait for quorums, unless it ends a writer's right.
+**Fixed in part.** While a shared log cannot be closed, its epoch lists up to 1024 ended attachments in place of 64. That costs up to 8 KiB in the record, and no change of format.
 
-**Test.** `lab/reproducers/finds/suspects/a_new_epoch_of_grants_stops_a_guests_reads_beside_2f_dead.py`, which is expected to fail.
+**Open.** It now takes about a thousand exports in one outage, or the 65th before the manager has missed the servers. The needless detach still does it.
+That one is meant to end a writer which a manager on a snapshot may lack. If it waited for quorums, it could fence nobody beside 2f dead servers, so it has been left.
+
+**Tests.** `readers_that_leave_beside_two_dead_servers_fence_no_shared_log`, and `lab/reproducers/finds/suspects/a_new_epoch_of_grants_stops_a_guests_reads_beside_2f_dead.py`, which with `detach` is expected to fail.

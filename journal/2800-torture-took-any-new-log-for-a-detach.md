@@ -7,7 +7,8 @@
 **Cause.** The manager answers a request to detach once it has signed the record, which the servers may still lack. So `volume detach` then waits until it is confirmed (P39).
 The lying client waited only until its successor knew of any new log. But the restart of a member has the log closed too. The liar then read at once, with a record from before the detach.
 
-**Evidence.** That round alone passed some 60 times. So the timing was forced, with `lie-client deposed --volume vol0` beside `lie-client retire-loop --volume vol0`.
+**Evidence.** The failed run's logs agree. The rolled-back server came back 60 ms after the liar's attach, and 450 ms before its successor's. The servers first refused the liar as detached 136 ms after the detach.
+That round alone passed some 60 times. So the timing was forced, with `lie-client deposed --volume vol0` beside `lie-client retire-loop --volume vol0`.
 
 | liar | attacks | failed |
 |---|--:|--:|

@@ -416,3 +416,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2890](2890-a-busy-guest-starves-a-large-read.md) | A busy guest starves a large read |
 | [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |
 | [2848](2848-a-dead-sharers-write-waited-behind-its-old-connection.md) | A dead sharer's write waited behind its old connection |
+| [2801](2801-a-writer-that-only-read-opened-its-volume-too-soon.md) | A writer that only read opened its volume too soon, or never |

@@ -11,7 +11,7 @@ pub use crate::clones::{
     ancestors_of, clone_of, leave_remnant, may_be_reset, roll_back, set_flattening,
 };
 use crate::sharing::begin_shared_log;
-pub use crate::sharing::{claim, grant, may_open, revoke, share, share_with_readers};
+pub use crate::sharing::{claim, grant, may_open, revoke, revoke_among, share, share_with_readers};
 
 /// Where a new log would go.
 #[derive(Default)]

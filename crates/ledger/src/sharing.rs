@@ -80,10 +80,20 @@ pub fn claim(volume: &Volume, last: Claim, incarnation: Incarnation, after: u64)
 /// too, and the steward closes it. A reader leaves the log open. A new epoch does not, since readers
 /// could no longer write back the entries that the old grants have signed.
 pub fn revoke(volume: &Volume, attachment: AttachmentId, may_write: bool) -> Option<Volume> {
+    revoke_among(volume, attachment, may_write, Grants::MAX_FENCED)
+}
+
+/// Like [`revoke`], for an epoch that may fence so many attachments.
+pub fn revoke_among(
+    volume: &Volume,
+    attachment: AttachmentId,
+    may_write: bool,
+    max_fenced: usize,
+) -> Option<Volume> {
     if volume.grants.fenced.contains(&attachment) {
         return None;
     }
-    let is_full = volume.grants.fenced.len() >= Grants::MAX_FENCED;
+    let is_full = volume.grants.fenced.len() >= max_fenced;
     let mut next =
         match volume.is_shared() && (may_write && !mutant!(detaches_without_close) || is_full) {
             true => fence(volume),

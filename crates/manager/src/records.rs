@@ -693,12 +693,16 @@ impl Parts<'_> {
 
         // One record voids them all. A writer's end has called for its fence already.
         let revision = entry.record.revision;
+        let max_fenced = match next.is_shared() && !self.placer().can_be_closed(&entry.record) {
+            true => Grants::MAX_FENCED_IN_OUTAGE,
+            false => Grants::MAX_FENCED,
+        };
         for &ended in &entry.ended_attachments {
             let before = Volume {
                 revision,
                 ..next.clone()
             };
-            next = next::revoke(&before, ended, false).unwrap_or(next);
+            next = next::revoke_among(&before, ended, false, max_fenced).unwrap_or(next);
         }
         (next.size_bytes, next.limits) = (entry.size_bytes, entry.limits);
         if !next.is_remnant() {

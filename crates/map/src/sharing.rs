@@ -113,6 +113,10 @@ impl Grants {
     /// The most attachments that one epoch fences.
     pub const MAX_FENCED: usize = 64;
 
+    /// The same while the volume has a shared log that cannot be closed. A new epoch fences that log, which would
+    /// stop all reads.
+    pub const MAX_FENCED_IN_OUTAGE: usize = 1024;
+
     /// Stands in [`Self::fenced`] for all grants to a key that was changed. Its highest bit is clear, so no
     /// liar can choose an incarnation that has the same [id](Claim::id).
     pub fn id_of_key(key: &PublicKey) -> AttachmentId {

@@ -9,6 +9,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::future::pending;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -31,6 +32,9 @@ use crate::watchdog::Watchdog;
 use crate::{Counters, Error, Holder, Progress, Reply, Request, Resources, Tuning};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+
+/// A server that has given no answer for this long is missed by the manager too, or only this host is cut off.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
 
 const MAX_STANDBY_LULL: Duration = Duration::from_secs(60);
 
@@ -109,7 +113,7 @@ impl Handle {
     }
 
     /// Ends once requests need no manager, or with the reason why they never will. A standby and a
-    /// snapshot are ready at once.
+    /// snapshot are ready at once. Without quorums of the servers, only reads are.
     pub fn ready(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         self.state.spawn(async |state| {
             if matches!(state.role.get(), Role::Writer | Role::Reader)
@@ -118,7 +122,7 @@ impl Handle {
                 && !state.only_reads.get()
                 && (log.entry_sectors() == 0 || state.is_for_one_writer(&log))
             {
-                state.sharer.retire(&log).await;
+                first(state.sharer.retire(&log), state.lacks_quorums(&log)).await;
                 state.way().await;
             }
             Ok(())
@@ -388,10 +392,13 @@ impl State {
 
     async fn change_modes(&self) -> Result<(), Error> {
         first(self.claim(), self.released()).await;
-        if self.wants_sole() && self.session().newest().log.quota_bytes == 0 {
-            first(self.read_until_quorums_answer(), self.released()).await;
-        }
-        while !(self.is_releasing.get() && self.watchdog.is_idle()) {
+        loop {
+            if self.wants_sole() && self.session().newest().log.quota_bytes == 0 {
+                first(self.released(), self.read_until_quorums_answer()).await;
+            }
+            if self.is_releasing.get() && self.watchdog.is_idle() {
+                return Ok(());
+            }
             if self.wants_sole() && self.sharer.is_settled() {
                 self.hold().await?;
             } else {
@@ -402,7 +409,6 @@ impl State {
                 .await;
             }
         }
-        Ok(())
     }
 
     /// The last commit has all of the volume, so anybody can read it beside 2f dead servers. An opening would end
@@ -415,16 +421,36 @@ impl State {
             self.sharer.run(&self.watchdog).await
         };
         let has_company = self.changed().until(|| !self.wants_sole());
-        let may_open = async {
-            self.manager.reach_quorums().await;
-            // Reads stop until a manager has recorded the opening.
-            if self.only_reads.get() {
+        let may_open = self.manager.reach_quorums(async || {
+            if self.session().newest().log.is_fenced {
+                // Only the manager knows who speaks for a fenced log. It opens one again that cannot be closed.
+                self.manager.insist(Petition::Share).await;
+            } else if self.only_reads.get() {
+                // Reads stop until a manager has recorded the opening.
                 self.manager.insist(Petition::Refresh).await;
             }
+        });
+        // A manager shares no idle volume for a lone writer while it could close that one's log itself.
+        let is_cut_off = async {
+            self.resources.context.sleep(LONG_SILENCE).await;
+            self.manager.insist(Petition::Share).await;
+            if !self.session().volume().is_idle() {
+                pending::<()>().await;
+            }
         };
-        first(first(may_open, has_company), read).await;
+        first(first(first(may_open, is_cut_off), has_company), read).await;
         self.only_reads.set(false);
         self.changed().notify();
+    }
+
+    /// Ends if the log has no room, so that it can be read without quorums, and those stay silent.
+    async fn lacks_quorums(&self, log: &SharedLog) {
+        let context = &self.resources.context;
+        context.sleep(self.manager.tuning().patience).await;
+        let answered = context.timeout(LONG_SILENCE, self.manager.reach_quorums(async || ()));
+        if log.volume().log.quota_bytes > 0 || answered.await.is_some() {
+            pending::<()>().await;
+        }
     }
 
     /// Ends when a release has begun, and no request is in progress but those that a holder has.
@@ -486,8 +512,11 @@ impl State {
                 self.changed().until(|| self.wants_sole()).await;
                 let is_shared = || self.session().newest().is_shared();
                 let is_needless = self.changed().until(|| !self.wants_sole() || !is_shared());
-                first(is_needless, self.manager.reach_quorums()).await;
-                self.manager.insist(Petition::Refresh).await;
+                let refresh = async || self.manager.insist(Petition::Refresh).await;
+                let has_answered = self.manager.reach_quorums(refresh).map(|()| true);
+                if !first(is_needless.map(|()| false), has_answered).await {
+                    refresh().await;
+                }
                 self.keeps_sharing.set(false);
             }
             self.changed()
@@ -506,13 +535,15 @@ impl State {
         loop {
             self.changed().until(|| !self.wants_sole()).await;
             let has_left = self.changed().until(|| self.wants_sole());
-            first(has_left, self.manager.reach_quorums()).await;
+            let has_answered = self.manager.reach_quorums(async || {
+                if !mutant!(shares_without_manager) {
+                    self.manager.insist(Petition::Refresh).await;
+                }
+            });
+            first(has_left, has_answered).await;
             if !self.wants_sole() {
-                break;
+                return;
             }
-        }
-        if !mutant!(shares_without_manager) {
-            self.manager.insist(Petition::Refresh).await;
         }
     }
 
@@ -532,7 +563,7 @@ impl State {
             }
             self.changed().next().await;
         }
-        std::future::pending().await
+        pending().await
     }
 
     /// Runs work that counts as a request, until the handle ends.

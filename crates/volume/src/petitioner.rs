@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use stonework_log::SharedLog;
 use stonework_map::{
-    Claim, Declined, Generation, Group, Incarnation, Mode, Petition, PinId, PublicKey, ServerId,
-    User,
+    Claim, Declined, Generation, Group, Incarnation, LogId, Mode, Petition, PinId, PublicKey,
+    ServerId, User,
 };
 use stonework_mutant::mutant;
 use stonework_task::{Context, Session, Sleep, first};
-use stonework_wire::{Body, Priority};
+use stonework_wire::{Ask, Body, Priority};
 
 use crate::{Error, Tuning};
 
@@ -212,25 +212,38 @@ impl Petitioner {
         }
     }
 
-    /// Waits until quorums of the log and of each group have answered. A change of logs stops all reads, and cannot
-    /// end without those. The manager takes seconds to miss a server, so its demand is no proof that they run.
-    pub async fn reach_quorums(&self) {
-        mutant!(leaves_without_quorums => return);
-        // The first servers to answer may have died before the last one came back, so a slow round is repeated.
+    /// Waits until quorums of the log and of each group have answered, and `then` has ended soon after. A change of
+    /// logs stops all reads, and cannot end without those. The manager takes seconds to miss a server, so its demand
+    /// is no proof that they run.
+    pub async fn reach_quorums(&self, then: impl AsyncFn()) {
+        mutant!(leaves_without_quorums => return then().await);
+        // The first to answer may have died before the last one came back, so a slow round is repeated.
         let (session, mut max_age) = (&self.session, self.tuning.patience);
         loop {
-            let known = session.credentials();
-            let members = known.volume.log.members.iter().map(|it| it.server);
-            let log = self.reach(members, known.volume.closing_quorum());
+            let (known, open_log) = (session.credentials(), self.open_shared_log());
+            let members = || known.volume.log.members.iter().map(|it| it.server);
+            let needed = known.volume.closing_quorum();
+            let log = self.reach(members(), Body::Show, needed);
+            // A member with a new disk answers that too, but helps no close.
+            let speakers = open_log.map(|log| {
+                let ask = Ask::Time;
+                self.reach(members(), Body::Shared { log, ask }, needed)
+            });
             let shares = (known.groups.iter()).filter(|it| known.volume.share(it.id).is_some());
             let groups = join_all(shares.map(|it| self.reach_group(it)));
+
             let is_outdated = || {
                 session.volume().log != known.volume.log
                     || session.credentials().groups != known.groups
+                    || self.open_shared_log() != open_log
             };
-            let outdated = session.changed().until(is_outdated).map(|()| false);
             let began = session.context().now();
-            if first(join(log, groups).map(|_| true), outdated).await {
+            let answered = async {
+                join3(log, join_all(speakers), groups).await;
+                then().await;
+            };
+            first(answered, session.changed().until(is_outdated)).await;
+            if !is_outdated() {
                 if session.context().now() - began <= max_age {
                     return;
                 }
@@ -239,17 +252,29 @@ impl Petitioner {
         }
     }
 
-    async fn reach_group(&self, group: &Group) {
-        let members = group.members.iter().map(|it| it.endpoint.server);
-        self.reach(members, group.code.quorum()).await;
+    /// The shared log that this user may ask about, if there is one.
+    fn open_shared_log(&self) -> Option<LogId> {
+        let (known, newest) = (self.session.credentials(), self.session.newest());
+        let has_grant = known.grant.as_ref().is_some_and(|it| newest.honours(it));
+        let log = known.volume.log.id;
+        (has_grant && newest.is_shared() && newest.log.id == log).then_some(log)
     }
 
-    async fn reach(&self, servers: impl Iterator<Item = ServerId>, needed: usize) {
+    async fn reach_group(&self, group: &Group) {
+        let members = group.members.iter().map(|it| it.endpoint.server);
+        self.reach(members, Body::Show, group.code.quorum()).await;
+    }
+
+    async fn reach(&self, servers: impl Iterator<Item = ServerId>, body: Body, needed: usize) {
         let mut round = self.session.round(Priority::Guest);
         for server in servers {
-            round.send(server, Body::Show, Bytes::new());
+            round.send(server, body.clone(), Bytes::new());
         }
-        round.count_done(needed).await;
+        for _ in 0..needed {
+            while round.next().await.result.is_err() {
+                round.reject();
+            }
+        }
     }
 
     /// The steward's opening fences a shared log, and nobody reads until its close has ended.
@@ -260,7 +285,7 @@ impl Petitioner {
                 self.ask(Petition::Refresh).await;
             }
         };
-        first(refresh, self.reach_quorums()).await;
+        first(refresh, self.reach_quorums(async || ())).await;
     }
 
     /// A user that has never had a generation.

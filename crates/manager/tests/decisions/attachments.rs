@@ -106,6 +106,38 @@ fn more_readers_can_leave_than_a_record_can_name() {
 }
 
 #[test]
+fn readers_that_leave_beside_two_dead_servers_fence_no_shared_log() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    world.share(A, "v");
+    world.open_reader(B, "v");
+    let (offset, data) = (0, vec![1; 4096].into());
+    let write = world.request(A, "v", stonework_volume::Request::Write { offset, data });
+    world.wait_for(write).unwrap();
+    world.snap("v@a");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    world.run(GRACE);
+
+    let export = |world: &mut World| {
+        world.open_snapshot(B, "v@a");
+        world.detach("v@a");
+        world.run_until(|world| world.view("v").fence_holds);
+    };
+    let before = world.record("v");
+    (0..2 * Grants::MAX_FENCED).for_each(|_| export(&mut world));
+    let after = world.record("v");
+    assert!(after.is_shared() && after.log.id == before.log.id && after.log.quota_bytes > 0);
+    assert_eq!(after.grants.fenced.len(), 2 * Grants::MAX_FENCED);
+
+    (0..2).for_each(|index| world.start(index));
+    world.wait_ok();
+    export(&mut world);
+    assert_eq!(world.record("v").grants.fenced.len(), 1);
+    crate::clones::check(&mut world, A, "v", &[1]);
+}
+
+#[test]
 fn a_host_can_petition_only_for_its_own_attachment_and_a_late_open_deposes_nobody() {
     let mut world = World::with_volume(6);
     let (attachment, before) = (world.find(A, "v").unwrap().attachment, world.record("v"));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stonework_control::RefusalKind;
+use stonework_control::message::AdminRequest;
 use stonework_manager::Provenance;
 
 use crate::clones::roll_back;
@@ -174,4 +175,87 @@ fn a_rollback_that_two_dead_servers_would_hold_up_is_refused_and_the_volume_stay
         world.run_until(|world| world.view("v").fence_holds);
         visit(&mut world, 1);
     }
+}
+
+/// Two servers are dead, and B has started on a detached volume, so that it only reads.
+fn with_a_writer_that_only_reads() -> World {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    world.share(B, "v");
+    check(&mut world);
+    world
+}
+
+/// The writer must open the volume once it can.
+fn check_and_heal(world: &mut World) {
+    world.run(60 * SECOND);
+    check(world);
+    world.start(1);
+    let (offset, data) = (0, vec![2; 4096].into());
+    let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.wait_for(write).unwrap();
+    world.run_until(|world| world.record("v").log.sharing.is_none());
+    crate::clones::check(world, B, "v", &[2]);
+}
+
+fn detach_a(world: &mut World) {
+    let (volume, node) = ("v".into(), Some("a".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+}
+
+#[test]
+fn a_writer_that_only_reads_takes_no_new_disk_for_a_member_of_its_log() {
+    let mut world = with_a_writer_that_only_reads();
+    world.wipe(0);
+    check_and_heal(&mut world);
+}
+
+#[test]
+fn a_writer_that_finds_an_empty_log_fenced_takes_no_new_disk_for_a_member() {
+    let mut world = with_a_writer_that_only_reads();
+    world.detach("v");
+    world.wipe(0);
+    world.run(GRACE);
+    assert!(world.record("v").log.is_fenced);
+    world.share(B, "v");
+    check_and_heal(&mut world);
+}
+
+#[test]
+fn a_writer_that_has_had_a_reader_reads_on_when_a_new_epoch_fences_its_empty_log() {
+    let mut world = with_a_writer_that_only_reads();
+    world.open_reader(A, "v");
+    world.run(5 * SECOND);
+    detach_a(&mut world);
+    world.restart_manager();
+    world.run(2 * GRACE);
+    let epoch = world.record("v").grants.epoch;
+    detach_a(&mut world);
+    assert!(world.record("v").grants.epoch > epoch);
+    check_and_heal(&mut world);
+}
+
+#[test]
+fn a_writer_that_comes_beside_a_reader_and_two_dead_servers_is_ready_to_read() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    world.open_reader(A, "v");
+    crate::clones::check(&mut world, A, "v", &[1]);
+    world.share(B, "v");
+    world.await_handle(B, "v");
+    check(&mut world);
+}
+
+#[test]
+fn a_writer_reads_without_two_servers_that_the_manager_does_not_miss() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.servers[index].is_deaf = true);
+    world.share(B, "v");
+    check(&mut world);
 }

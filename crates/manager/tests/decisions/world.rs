@@ -774,6 +774,14 @@ impl World {
             .insert(found.attachment.volume, (found.attachment.id, handle));
     }
 
+    /// Waits until the host's handle is ready, as a gateway does before it serves the volume.
+    pub fn await_handle(&mut self, index: usize, name: &str) {
+        let id = self.view(name).id;
+        let host = &self.hosts[index];
+        let ready = host.driver.context().spawn(host.handles[&id].1.ready());
+        self.wait_for(ready).unwrap();
+    }
+
     /// Gives a request to the host's handle or holder of the volume.
     pub fn request(
         &mut self,

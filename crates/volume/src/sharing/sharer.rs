@@ -194,7 +194,8 @@ impl Sharer {
                 futile_closes = manager.backoff();
             }
             let retire = async {
-                first(log.until_close_is_needed(), self.has_trimmed_much(&log)).await;
+                let is_wanted = first(self.has_trimmed_much(&log), self.predates_claim(&log));
+                first(log.until_close_is_needed(), is_wanted).await;
                 if log.entry_sectors() == 0 {
                     futile_closes.pause().await;
                 }
@@ -209,6 +210,17 @@ impl Sharer {
             };
             first(self.closed(&log), retire).await;
         }
+    }
+
+    /// Ends if an exclusive writer is to stay in a log that may have entries which it does not know. It could not
+    /// read that log without a quorum.
+    async fn predates_claim(&self, log: &SharedLog) {
+        let is_older = || {
+            (self.alone_after.get()).is_some_and(|it| log.volume().log.id.0 <= it)
+                && log.entry_sectors() > 0
+                && self.session().credentials().demands.mode == Mode::Watched
+        };
+        self.changed().until(is_older).await;
     }
 
     /// Ends when a holder would commit for its trims. Only a close gives their space back, and other

@@ -140,6 +140,42 @@ fn a_restarted_guest_without_a_quorum_does_not_miss_what_it_wrote_before() {
     });
 }
 
+#[test]
+fn a_guest_whose_log_is_older_than_its_claim_reads_beside_two_dead_servers() {
+    Story::tell(|story| {
+        let [guest, _] = with_a_reader(story);
+        let attached = story.join_lying(Role::Writer);
+        story.detach(guest);
+        story.wait(1);
+        assert!(story.record().is_shared() && story.record().log.quota_bytes > 0);
+
+        let successor = (story.world.restart_handle(attached)).expect("a manager is up");
+        story.ready(successor);
+        story.step(Action::Notify);
+        let write = story.write(successor, 2);
+        assert!(story.must_end(write));
+        story.cut_off([4, 5]);
+        read_everything(story, successor);
+    });
+}
+
+#[test]
+fn a_guest_takes_no_quorum_from_before_it_has_waited_for_the_manager() {
+    Story::tell(|story| {
+        let [guest, reader] = with_a_reader(story);
+        story.cut_off([4, 5]);
+        story.detach(reader);
+        story.step(Action::Outage);
+        story.cut_off([]);
+        story.wait(15);
+        story.cut_off([4, 5]);
+        story.wait(15);
+        story.step(Action::Outage);
+        story.wait(5);
+        read_everything(story, guest);
+    });
+}
+
 /// An open bug. The reader may have returned the entry, and a close may drop it.
 #[test]
 #[should_panic(expected = "a promise is broken: Stall: a call has the outcome None")]
