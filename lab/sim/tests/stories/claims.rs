@@ -146,8 +146,11 @@ fn a_write_that_is_in_its_first_round_when_the_last_reader_leaves_succeeds() {
         story.wait(1);
         assert!(story.write(writer, 0).is_done() && story.record().is_shared());
 
-        let times = story.hold_for(writer, Site::Name, Story::ALL);
-        let write = story.write(writer, 0);
+        let mut write = None;
+        let times = story.delay(Site::Name, Story::ALL, |story| {
+            write = Some(story.write(writer, 0))
+        });
+        let write = write.expect("it has begun");
         let opening = story.hold_for(writer, Site::Open, []);
         story.detach(reader);
         story.delay(Site::Append, Story::ALL, |story| story.go(times));
