@@ -6,8 +6,9 @@
 
 **Cause.** The room ahead had given the old share all the room of its six servers. Each new group had one of those, so it got no quota, and nothing moved quota between the shares of one volume.
 
-**Fix.** A volume that gets a group with a full server gives its spare space back, as it would for a neighbour. Its next need raises the lowest quotas first.
+**Fix.** A volume gives its spare space back, as it would for a neighbour, if a server of a new group has less than that free. Its next need raises the lowest quotas first.
+At first it did so only beside a full server. On disks of 200 MiB it then still took only 781 MiB, where one that was made large took 941. Now both do.
 
 **Cost.** Such a growth pauses the guest for a change of logs.
 
-**Tests.** `a_grown_volume_on_small_disks_uses_its_new_groups`, and `lab/reproducers/finds/suspects/a_grown_volume_gets_enospc_beside_empty_servers.py`.
+**Tests.** `a_grown_volume_on_small_disks_uses_its_new_groups`, `a_grown_volume_levels_a_room_ahead_that_takes_most_of_its_first_servers`, and `lab/reproducers/finds/suspects/a_grown_volume_gets_enospc_beside_empty_servers.py`.

@@ -328,14 +328,16 @@ impl Quotas {
         }
     }
 
-    /// On small disks a volume's room ahead may fill the servers that its new groups have in common with its old
-    /// ones. Those groups would never get a quota, so the volume gives its spare space back, and asks anew.
+    /// On small disks a volume's room ahead may take most of the servers that its new groups have in common with
+    /// its old ones. Those groups would starve, so the volume gives its spare space back, and asks anew.
     pub(crate) fn make_way_for_new_shares(&mut self, registry: &Registry, next: &Volume) {
         let volume = registry.volume(next.id);
         let added = (next.shares.iter()).filter(|it| volume.share(it.group).is_none());
         let mut servers = added.flat_map(|it| members(registry.group(it.group)));
-        let is_full = |it| self.free_parts(registry, it) < FULL_MARGIN_PARTS;
-        if servers.any(is_full) && self.yield_parts(volume) > FULL_MARGIN_PARTS {
+        let spare_parts = self.yield_parts(volume);
+        if spare_parts > FULL_MARGIN_PARTS
+            && servers.any(|it| self.free_parts(registry, it) < spare_parts)
+        {
             self.begin_round(volume);
         }
     }

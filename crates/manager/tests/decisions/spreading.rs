@@ -256,6 +256,18 @@ fn a_restore_spreads_a_grown_volume_that_the_back_up_lacks() {
     });
 }
 
+#[test]
+fn a_grown_volume_levels_a_room_ahead_that_takes_most_of_its_first_servers() {
+    let mut world = World::with_disks(9, 2600, 64 * MIB);
+    world.create_on(A, "v", 4 * MIB);
+    resize(&mut world, 4096 * MIB);
+    world.run(5 * SECOND);
+    world.fill(A, "v", 16, 2).unwrap();
+
+    let quotas = Vec::from_iter(world.record("v").shares.iter().map(|it| it.quota_parts));
+    assert!(quotas[0] <= 2 * quotas[1], "{quotas:?}");
+}
+
 /// The room ahead has given the first group all the room of its servers, and every new group has one of those.
 #[test]
 fn a_grown_volume_on_small_disks_uses_its_new_groups() {
