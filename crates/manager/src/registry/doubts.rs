@@ -72,8 +72,8 @@ impl Registry {
 
     pub(crate) fn confirm_name(&mut self, name: &str, id: VolumeId) -> Result<(), Refusal> {
         // A deletion may need a salvage, and has taken the name away.
-        let bearer = self.bearers_of(name).find(|&it| it == id);
-        let meant = bearer.map_or_else(|| self.find_volume(name), Ok)?;
+        let deleted = self.bearers_of(name).find(|&it| it == id);
+        let meant = self.find_volume(name).or_else(|none| deleted.ok_or(none))?;
         if meant != id {
             let message = format!("{name} has the id {meant}, and not {id}");
             return Err(Refusal::new(RefusalKind::Invalid, message)

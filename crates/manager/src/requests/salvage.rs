@@ -34,7 +34,8 @@ pub(crate) fn salvage(
     };
     let bearer = registry.bearers_of(name).max_by_key(urgency);
     let id = bearer.map_or_else(|| registry.find_volume(name), Ok)?;
-    registry.check_name_is_confirmed(id)?;
+    // Only the live volume's id can be confirmed. It got the name once the other's deletion was safe.
+    registry.check_name_is_confirmed(registry.find_volume(name).unwrap_or(id))?;
 
     let volume = registry.volume(id);
     let missing = missing_members(registry, liveness, volume);

@@ -106,3 +106,31 @@ fn the_status_gives_a_name_for_the_salvage_of_a_deleted_image_that_the_back_up_l
     await_deletions(&mut world);
     world.wait_ok();
 }
+
+#[test]
+fn a_name_is_not_confirmed_for_a_deleted_namesake_which_can_still_be_salvaged() {
+    let mut world = with_image(World::new(6), 1);
+    let deleted = world.view("image").id;
+    clone(&mut world, "image@1", "c").unwrap();
+    delete(&mut world, "image");
+    world.wait_ok();
+    world.create("image", MIB).unwrap();
+    world.wait_ok();
+    let live = world.view("image").id;
+    (0..3).for_each(|index| world.wipe(index));
+    world.start_manager_on(world.manager.copy(), Provenance::Copy);
+    world.run(5 * SECOND);
+    world.vouch_for("manager");
+
+    let confirm = |id| AdminRequest::ConfirmName {
+        name: "image".into(),
+        id,
+    };
+    assert!(world.admin(confirm(deleted)).is_err());
+    world.admin(confirm(live)).unwrap();
+    salvage(&mut world, "image");
+    world.run(60 * SECOND);
+    let (name, force) = ("image".into(), true);
+    let reply = world.admin(AdminRequest::SalvageVolume { name, force });
+    assert!(matches!(reply, Ok(Reply::Volume(it)) if it.id == deleted));
+}
