@@ -90,8 +90,8 @@ fn no_old_state_brings_a_revoked_api_token_back() {
     use Provenance::{Backup, Copy, Snapshot};
     // Some servers miss the revocation. Only their reports show a snapshot for what it is.
     for (provenance, untold) in [
-        (Copy, 0),
         (Copy, 6),
+        (Copy, 0),
         (Backup, 0),
         (Backup, 6),
         (Snapshot, 0),
