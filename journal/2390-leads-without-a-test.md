@@ -11,15 +11,14 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | A CSI detach in doubt loses its key if the controller restarts. | 2029 |
 | A detached pod still waits for its dead gateway if its node's token has ended too, or the volume is attached there again. | 2109 |
 | Seen: the manager's random histories stalled with `HISTORY_SEEDS=25..26` at 2fc229a3, while they removed a server. That seed now passes, but its cause was not traced. | 2062 |
+| Seen, and not traced: with `LOST_MANAGER_SEEDS=2003..2004`, also at 88b665ab, a recovery waits for the records of a server that is up, and so needs `--force`. That seed has changes of keys, late servers and a slow clock. | 2400 |
 | A pause of the manager starts every joiner's clock anew. A running leaver that was removed by force can be reinstated. | 2062 |
 | A server that restarts during a scrub forgets the damage that it has counted. On a full file system its file `revocations` may never be written. | 2065 |
-| `upgrade` waits for ever for an old volume whose export stalls, and so holds up the rest. | 2348 |
 | On very slow disks, `RECLAIMING_PATIENCE` may refuse writes as full while another volume's first cleaning is still under way. A new volume's introduction begins anew every 10 s. | 2524 |
 | Seen once: `powerfs` ended in a power cut of 12 servers with 120 GiB of volumes. It took 13 GB of memory in a smaller run, probably for its entry of each allocated page. | 1911 |
 | Seen once: after a power cut with four unmounted disks, `status` names neither the mounts nor `resume --force`. | 2660 |
 | Seen once each: a restore, or a move of `data_dir`, fails a running `import --create` at its end. | 2347 |
 | Seen: sharers' writes that wait for room make `status` call every volume of their gateways unavailable. | 2440 |
-| `manager confirm NAME=ID` also succeeds with the id of a deleted namesake. | 2667 |
 | Seen: a repeated CSI clone gets `ALREADY_EXISTS` once an admin has flattened it. | 2530 |
 | Seen once: on a snapshot of the manager, a former tenant's host that is cut off still reads its old snapshot. | 2525 |
 | Seen, and not traced: four EIOs on sharers' writes and trims under random faults. The checker may have miscounted. | 2043 |

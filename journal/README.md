@@ -417,3 +417,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |
 | [2848](2848-a-dead-sharers-write-waited-behind-its-old-connection.md) | A dead sharer's write waited behind its old connection |
 | [2801](2801-a-writer-that-only-read-opened-its-volume-too-soon.md) | A writer that only read opened its volume too soon, or never |
+| [2822](2822-a-name-was-confirmed-for-a-deleted-namesake.md) | A name was confirmed for a deleted namesake |
+| [2823](2823-an-old-volume-that-stalls-holds-up-the-upgrade.md) | An old volume that stalls holds up the upgrade |

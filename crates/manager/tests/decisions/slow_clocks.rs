@@ -102,35 +102,16 @@ fn an_admin_can_have_blank_disks_admitted() {
     assert_eq!(count_down(&mut world), 0);
 }
 
-#[test]
-fn a_term_that_has_reached_one_server_is_outbid() {
+/// The lost manager's last start reaches only s0, and s0 may never reach that manager.
+fn restore_after_a_start_beside_one_server(has_reported: bool) {
     let mut world = World::with_volume(6);
     let backup = world.manager.copy();
     (1..6).for_each(|index| world.kill(index));
     world.now += 3600 * SECOND;
     world.restart_manager();
-    world.run(3 * SECOND);
-
-    go_back(&mut world, backup, Provenance::Backup);
-    (1..6).for_each(|index| world.start(index));
-    world.run_until(|world| world.resume(false).is_ok());
-    world.wait_ok();
-    world.kill(5);
-    world.attach(B, "v", true).unwrap();
-    world.open(B, "v");
-    assert_eq!(world.read(B, "v", 0), Ok(1));
-}
-
-/// An open bug. The lost manager's steward has reached s0, and s0 has never reached that manager.
-#[test]
-#[should_panic(expected = "one server refuses the manager")]
-fn a_term_that_one_server_has_promised_without_its_trace_is_outbid() {
-    let mut world = World::with_volume(6);
-    let backup = world.manager.copy();
-    (1..6).for_each(|index| world.kill(index));
-    world.now += 3600 * SECOND;
-    world.restart_manager();
-    world.hold_heartbeats(60 * SECOND);
+    if !has_reported {
+        world.hold_heartbeats(60 * SECOND);
+    }
     world.run(3 * SECOND);
 
     go_back(&mut world, backup, Provenance::Backup);
@@ -143,4 +124,17 @@ fn a_term_that_one_server_has_promised_without_its_trace_is_outbid() {
     let opening = world.begin(B, "v", stonework_volume::Holder::ready);
     world.run(60 * SECOND);
     assert!(opening.is_finished(), "one server refuses the manager");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+}
+
+#[test]
+fn a_term_that_has_reached_one_server_is_outbid() {
+    restore_after_a_start_beside_one_server(true);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "one server refuses the manager")]
+fn a_term_that_one_server_has_promised_without_its_trace_is_outbid() {
+    restore_after_a_start_beside_one_server(false);
 }
