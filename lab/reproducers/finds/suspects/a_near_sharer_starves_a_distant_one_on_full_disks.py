@@ -14,7 +14,7 @@ import time
 
 import suspects_kit
 from rig import WRITE, M, Nbd, say
-from suspects_kit import IS_CONTROL, Background, Wired, block, main, shown
+from suspects_kit import IS_CONTROL, Background, Wired, block, main
 
 DELAY = next((int(it) for it in sys.argv if it.isdigit()), 400) / 2000
 SMALL, DEPTH, PATIENCE = 64 << 10, 16, 35
