@@ -10,4 +10,4 @@
 
 **Cost.** A read of overlapping entries takes more round trips, and each sector that comes from the log is copied once more. Each stalled volume may still keep one read beyond the window.
 
-**Tests.** `a_read_of_overlapping_entries_fetches_only_a_few_at_a_time`, and `lab/reproducers/finds/slow/large_reads_of_overlapping_entries_take_the_gateway_past_its_memory.py`.
+**Tests.** `a_read_of_overlapping_entries_fetches_only_a_few_at_a_time` with the mutant `fetches_all_at_once`, and `lab/reproducers/finds/slow/large_reads_of_overlapping_entries_take_the_gateway_past_its_memory.py`.

@@ -128,14 +128,41 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn links_that_are_slow_stay_within_a_workers_memory_and_lose_nothing_that_is_awaited() {
-        const WORKER_BYTES: usize = 96 << 20;
-        let (poll, key) = (mio::Poll::new().unwrap(), NodeKey::from_seed([1; 32]));
+    const WORKER_BYTES: usize = 96 << 20;
+
+    /// Links to a listener that never reads, and that listener.
+    fn slow_links<const N: usize>(poll: &mio::Poll) -> (Links, [LinkId; N], TcpListener) {
+        let key = NodeKey::from_seed([1; 32]);
         let slow = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = slow.local_addr().unwrap().to_string();
-        let links = &mut Links::new(poll.registry(), &key, Options::new("test", 2 << 20)).unwrap();
-        let all = [(); 8].map(|()| links.connect(&address, &key.public()));
+        let mut links = Links::new(poll.registry(), &key, Options::new("test", 2 << 20)).unwrap();
+        let all = [(); N].map(|()| links.connect(&address, &key.public()));
+        (links, all, slow)
+    }
+
+    /// An open bug. What has been given to a link is bounded only for that link.
+    #[test]
+    #[should_panic(expected = "slow links hold more than a worker's memory")]
+    fn a_hundred_slow_links_stay_within_a_workers_memory() {
+        let poll = mio::Poll::new().unwrap();
+        let (mut links, all, _slow) = slow_links::<100>(&poll);
+        let (mut overflow, tail) = (Overflow::default(), Bytes::from(vec![0; 1 << 20]));
+        for (request, link) in (0..).zip(all) {
+            overflow.send(&mut links, link, request, (&[], tail.clone()));
+            overflow.flush(&mut links, |_| false, usize::MAX, Instant::now());
+        }
+        let bytes: usize = all.iter().map(|&link| links.queued_bytes(link)).sum();
+        assert!(
+            bytes <= WORKER_BYTES,
+            "slow links hold more than a worker's memory"
+        );
+    }
+
+    #[test]
+    fn links_that_are_slow_stay_within_a_workers_memory_and_lose_nothing_that_is_awaited() {
+        let poll = mio::Poll::new().unwrap();
+        let (links, all, _slow) = &mut slow_links::<8>(&poll);
+        let all = *all;
 
         let (mut overflow, awaited) = (Overflow::default(), 2);
         for request in 0..16 {

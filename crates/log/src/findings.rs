@@ -13,6 +13,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use stonework_map::{LogCode, SECTOR_BYTES};
+use stonework_mutant::mutant;
 use stonework_task::{Lane, Room, Window};
 use stonework_wire::{Named, Sectors};
 
@@ -49,12 +50,13 @@ pub(crate) struct Findings {
 impl Findings {
     pub fn new(code: LogCode, sectors: Range<u64>, wants_data: bool) -> Self {
         // A lane takes half of its window.
-        let in_flight = Window::new(2 * max_fetched_bytes(code, &sectors)).lane();
+        let window_bytes = 2 * max_fetched_bytes(code, &sectors);
+        mutant!(fetches_all_at_once => let window_bytes = usize::MAX);
         Self {
             code,
             sectors,
             wants_data,
-            in_flight,
+            in_flight: Window::new(window_bytes).lane(),
             entries: RefCell::default(),
             tops: RefCell::default(),
             contents: RefCell::default(),

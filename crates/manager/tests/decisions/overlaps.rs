@@ -38,7 +38,7 @@ fn a_read_of_overlapping_entries_fetches_only_a_few_at_a_time() {
     }
     assert!(
         (1..=3 * length).contains(&most),
-        "{most} bytes of entries were in flight"
+        "a promise is broken: Memory: {most} bytes of entries were in flight"
     );
 
     let Ok(Reply::Read { data, .. }) = world.wait_for(read) else {
