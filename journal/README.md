@@ -419,3 +419,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2801](2801-a-writer-that-only-read-opened-its-volume-too-soon.md) | A writer that only read opened its volume too soon, or never |
 | [2822](2822-a-name-was-confirmed-for-a-deleted-namesake.md) | A name was confirmed for a deleted namesake |
 | [2823](2823-an-old-volume-that-stalls-holds-up-the-upgrade.md) | An old volume that stalls holds up the upgrade |
+| [2824](2824-a-restore-just-after-a-change-of-key-takes-the-guests-disks.md) | A restore just after a change of key takes the guests' disks |
