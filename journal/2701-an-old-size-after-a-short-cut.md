@@ -2,12 +2,18 @@
 
 **Found by** an independent test of the core, by a model, on real processes.
 
-**How it showed.** After a cut of one second between a gateway and the manager, 6 of 8 resizes succeeded while the next client got the old size.
+**How it showed.** After a cut of one second between a gateway and the manager, 6 of 8 resizes succeeded while the next client got the old size. After a cut of over 10 s, every one did.
 
-**Cause.** The wait of [2134](2134-an-old-size-after-a-managers-restart.md) took a gateway between two links for down.
+**Cause.** The wait of [2134](2134-an-old-size-after-a-managers-restart.md) passed over a gateway that seemed down. The manager cannot tell that from one that is cut off, and still serves its clients.
 
-**Fix.** Its ten seconds also begin when a gateway loses its link.
+**Fix.** A resize succeeds only once every gateway that has the volume attached has the size, as one with `--reconnect` always did.
 
-**Cost.** A gateway that has just died holds a resize up for that long. One that has been out of touch for longer is not waited for, and tells the old size until it has called again. To wait for it would make every resize fail while a host is off.
+| option | why not |
+|---|---|
+| Wait for 10 s after a gateway has lost its link | Tried. It cured only short cuts. |
+| A gateway that is out of touch holds new clients back | Guests could not reconnect without a manager (P43). |
+| Such a gateway asks the servers for the size | The log's members may have been replaced since, and a holder takes its records only from the manager. |
 
-**Test.** `a_node_between_two_links_may_be_up`, and `lab/reproducers/finds/suspects/a_client_gets_the_old_size_after_a_short_cut.py`.
+**Cost.** While a host that has the volume attached is off, a resize takes effect but ends as unconfirmed, and names the host. It succeeds when it is repeated after the host's return, or after a detach. Limits and flattening still wait for 10 s at most.
+
+**Tests.** `a_client_gets_the_old_size_after_a_short_cut.py` and `a_client_gets_the_old_size_during_a_long_cut.py`, in `lab/reproducers/finds/suspects`, and `a_node_between_two_links_may_be_up`.

@@ -137,18 +137,18 @@ pub(crate) async fn resize_volume(
         let request = AdminRequest::ReconnectClients { name };
         caller.for_second_change().ask(request).await?;
     }
-    confirm_settings(&caller, volume, reconnect).await
+    confirm_settings(&caller, volume, true).await
 }
 
 /// Returns the volume once its size, limits and flattening hold.
 pub(crate) async fn confirm_settings(
     caller: &Caller,
     volume: VolumeView,
-    with_reconnection: bool,
+    at_every_gateway: bool,
 ) -> Result<Json<Volume>> {
     let check = AdminRequest::CheckSettings {
         id: volume.id,
-        with_reconnection,
+        at_every_gateway,
         name: volume.name.clone(),
     };
     caller.ask_until(check, Ok).await?;

@@ -282,7 +282,7 @@ impl TenantRights<'_> {
             | CheckSettings {
                 name,
                 id: _,
-                with_reconnection: _,
+                at_every_gateway: _,
             }
             | ListSnapshots { volume: name } => self.check_own(name),
             RollBack {

@@ -273,7 +273,7 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                 if reconnect {
                     manager.reconnect_clients(&name)?;
                 }
-                await_confirmation(wait, || manager.check_settings(&volume, reconnect))
+                await_confirmation(wait, || manager.check_settings(&volume, true))
             };
             finish().with_context(|| {
                 let bytes = volume.size_bytes;

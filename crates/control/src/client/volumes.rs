@@ -147,15 +147,15 @@ impl ManagerClient {
     }
 
     /// Succeeds once the volume has its size, limits and flattening for good, and the gateways that are up tell
-    /// new clients that size. `with_reconnection`, every gateway must also obey [`Self::reconnect_clients`].
+    /// new clients that size. `at_every_gateway`, the others must too, and all must obey [`Self::reconnect_clients`].
     pub fn check_settings(
         &mut self,
         volume: &VolumeView,
-        with_reconnection: bool,
+        at_every_gateway: bool,
     ) -> Result<(), Error> {
         self.admin(AdminRequest::CheckSettings {
             id: volume.id,
-            with_reconnection,
+            at_every_gateway,
             name: volume.name.clone(),
         })?;
         self.check_last_change()

@@ -133,12 +133,12 @@ impl Manager {
             ReconnectClients { name } => reconnection::ask(registry, &name)?,
             CheckSettings {
                 id,
-                with_reconnection,
+                at_every_gateway,
                 name,
             } => {
                 confirmation::check_settings(registry, &name, id)?;
                 let (watchers, now) = (&self.watchers, liveness.now());
-                return reconnection::check(registry, watchers, id, with_reconnection, now)
+                return reconnection::check(registry, watchers, id, at_every_gateway, now)
                     .map(done);
             }
             RenameVolume { old, new } => volumes::rename(registry, &old, new)?,

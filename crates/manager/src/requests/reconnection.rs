@@ -24,19 +24,20 @@ pub(crate) fn ask(registry: &mut Registry, name: &str) -> Result<VolumeId, Refus
     Ok(id)
 }
 
-/// Refuses until no gateway that may be up tells a new client an older size, and `with_reconnection` until no
-/// gateway at all takes another request of a client that has one.
+/// Refuses until no gateway that may be up tells a new client an older size. One that seems down may only be cut off
+/// from the manager. So `at_every_gateway` it refuses until none at all does that, or keeps a client that is to reconnect.
 pub(crate) fn check(
     registry: &Registry,
     watchers: &Watchers,
     id: VolumeId,
-    with_reconnection: bool,
+    at_every_gateway: bool,
     now: Instant,
 ) -> Result<(), Refusal> {
     let entry = &registry.volumes[&id];
     let is_late = |node: &str, attachment| {
-        watchers.may_be_up(node, now) && !watchers.serves_size(node, attachment, entry.size_bytes)
-            || with_reconnection
+        (at_every_gateway || watchers.may_be_up(node, now))
+            && !watchers.serves_size(node, attachment, entry.size_bytes)
+            || at_every_gateway
                 && !watchers.reconnects_below(node, attachment, entry.reconnect_below_bytes)
     };
     let late = registry.attached(id).filter(|(attachment, it)| {
