@@ -347,6 +347,11 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2871](2871-servers-waited-for-a-manager-that-had-died.md) | Servers waited for a manager that had died |
 | [2872](2872-a-slow-server-did-not-get-in-sync.md) | A slow server did not get in sync |
 | [2873](2873-a-liar-took-a-name-for-good.md) | A liar took a name for good |
+| [2875](2875-a-server-is-removed-behind-a-host-that-has-just-opened.md) | A server is removed behind a host that has just opened a snapshot |
+| [2876](2876-csi-sanity-missed-its-own-connection.md) | csi-sanity missed its own connection |
+| [2877](2877-can-stop-said-yes-beside-a-full-small-server.md) | `can-stop` said yes beside a full small server |
+| [2878](2878-a-killed-copy-could-not-be-run-again-at-once.md) | A killed copy could not be run again at once |
+| [2879](2879-a-scrub-forgets-damage-after-a-servers-restart.md) | A scrub forgets damage after a server's restart |
 | [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
 | [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |
 | [2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) | Blank disks vote after a start on a snapshot with a slow clock |
