@@ -17,4 +17,4 @@ and `stalled_group.py`. The wait for equal claims is gone, and every assertion s
 **Cost.** None to the product. Real servers that share a file system with a busy program still move shards when their claims differ, unless they have a capacity.
 
 **It came back** when a model repeated the tests on a disk that others had nearly filled. A capacity only caps a server's part of the free space, so eight servers of 2 GiB still needed 16 GiB. A server that loses a shard after its claim has shrunk gets none for an hour, so the shares never evened out.
-The Rust tests now give each server 512 MiB, with the same assertions. On a tmpfs that swayed between 7 and 13 GiB, the two tests of shares failed in 4 runs of 4 before that, and in none of 8 afterwards.
+The Rust tests now give each server 512 MiB, with the same assertions. On a tmpfs that swayed between 7 and 13 GiB, the two tests of shares failed in 6 runs of 9 before that, and in none of 8 afterwards.
