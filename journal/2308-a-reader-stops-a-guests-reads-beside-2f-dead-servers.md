@@ -22,6 +22,6 @@
 **Cost.** The first read without a quorum takes half a second. A change of mode takes one more round trip, during which the guest runs.
 
 **What remains.** A block whose write was in its second round when the servers died cannot be read until one is back. A reader may have returned that entry, so the old contents are unsafe. A close may drop it, so the new ones are too.
-Servers that die during a change of mode or a close also still stop reads. Entries 2628 and 2629 have two more ways.
+Servers that die during a change of mode or a close also still stop reads. Entries 2628, 2629, 2802 and 2804 have more.
 
 **Tests.** `watched_holders::` in the simulator, with the mutants `reads_past_own_entries`, `few_own_witnesses` and `leaves_without_quorums`, and `lab/reproducers/finds/sharing/a_reader_stops_a_guests_reads_beside_2f_dead_servers.py`. One of those stories is expected to fail.

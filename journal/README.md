@@ -425,3 +425,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2822](2822-a-name-was-confirmed-for-a-deleted-namesake.md) | A name was confirmed for a deleted namesake |
 | [2823](2823-an-old-volume-that-stalls-holds-up-the-upgrade.md) | An old volume that stalls holds up the upgrade |
 | [2824](2824-a-restore-just-after-a-change-of-key-takes-the-guests-disks.md) | A restore just after a change of key takes the guests' disks |
+| [2802](2802-a-reader-stops-a-guest-that-is-cut-off-from-two-servers.md) | A reader stops the reads of a guest that is cut off from two servers |
+| [2803](2803-a-pack-beside-dead-servers-leaves-an-old-write-thin.md) | A guest cannot read an old write once the two dead servers have changed twice |
+| [2804](2804-reads-hang-if-2f-servers-die-as-a-close-ends.md) | Reads hang if the last of 2f servers dies as a close ends |
