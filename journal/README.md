@@ -428,3 +428,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2802](2802-a-reader-stops-a-guest-that-is-cut-off-from-two-servers.md) | A reader stops the reads of a guest that is cut off from two servers |
 | [2803](2803-a-pack-beside-dead-servers-leaves-an-old-write-thin.md) | A guest cannot read an old write once the two dead servers have changed twice |
 | [2804](2804-reads-hang-if-2f-servers-die-as-a-close-ends.md) | Reads hang if the last of 2f servers dies as a close ends |
+| [2849](2849-old-input-counted-as-a-sign-of-life.md) | Old input counted as a sign of life |

@@ -282,6 +282,18 @@ fn a_dead_sharers_write_that_has_waited_behind_its_old_connection_does_not_begin
     }
 }
 
+#[test]
+fn input_that_is_read_late_is_no_sign_of_life_behind_a_proxy() {
+    let mut dead = gateway(Path::Proxied).connect_by_tcp(1 << 16);
+    let request = encode(CMD_WRITE, 0, 512, &[7; 512]);
+    dead.client.write_all(&request).unwrap();
+    std::thread::sleep(Duration::from_secs(22));
+
+    let write = dead.send(&[]).remove(0).ticket;
+    dead.session.review_presence(&write, Instant::now());
+    assert!(write.progress.is_abandoned());
+}
+
 /// An open bug. The proxy of a live client that awaits its reply is just as silent.
 #[test]
 #[should_panic(expected = "a dead sharer's write may land on a survivor's")]
