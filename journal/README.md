@@ -429,3 +429,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2803](2803-a-pack-beside-dead-servers-leaves-an-old-write-thin.md) | A guest cannot read an old write once the two dead servers have changed twice |
 | [2804](2804-reads-hang-if-2f-servers-die-as-a-close-ends.md) | Reads hang if the last of 2f servers dies as a close ends |
 | [2849](2849-old-input-counted-as-a-sign-of-life.md) | Old input counted as a sign of life |
+| [2805](2805-a-paused-manager-let-a-writer-open.md) | A paused manager let a writer leave a volume unreadable |
+| [2806](2806-a-guest-that-started-beside-2f-dead-never-writes.md) | A guest that started beside 2f dead servers never writes, though both are replaced |
+| [2807](2807-a-guests-reads-stop-while-the-manager-misses-two-servers.md) | A guest's reads stop when its reader leaves while the manager is cut off from two servers |

@@ -36,6 +36,9 @@ const SECTOR: u64 = SECTOR_BYTES as u64;
 /// A server that has given no answer for this long is missed by the manager too, or only this host is cut off.
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 
+/// Longer than a running manager takes to miss a server.
+const MANAGERS_LAG: Duration = Duration::from_secs(6);
+
 const MAX_STANDBY_LULL: Duration = Duration::from_secs(60);
 
 /// What an attachment may do.
@@ -432,8 +435,11 @@ impl State {
         });
         // A manager shares no idle volume for a lone writer while it could close that one's log itself.
         let is_cut_off = async {
-            self.resources.context.sleep(LONG_SILENCE).await;
-            self.manager.insist(Petition::Share).await;
+            // It may have been paused, and then misses no server until some seconds after its first answer.
+            for pause in [LONG_SILENCE, MANAGERS_LAG] {
+                self.resources.context.sleep(pause).await;
+                self.manager.insist(Petition::Share).await;
+            }
             if !self.session().volume().is_idle() {
                 pending::<()>().await;
             }

@@ -259,3 +259,19 @@ fn a_writer_reads_without_two_servers_that_the_manager_does_not_miss() {
     world.share(B, "v");
     check(&mut world);
 }
+
+#[test]
+fn a_writer_does_not_open_on_the_word_of_a_manager_that_is_about_to_miss_two_servers() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.servers[index].is_deaf = true);
+    world.share(B, "v");
+    world.run(12 * SECOND);
+    (0..2).for_each(|index| world.kill(index));
+    check(&mut world);
+
+    world.detach("v");
+    world.open_reader(B, "v");
+    check(&mut world);
+}
