@@ -7,5 +7,5 @@ A pause of two servers at that place made it hold in 3 of 3 plays. A later write
 
 **Fix.** The script writes after the wait. With the same pause it shows its bug in 4 of 4 plays.
 
-A missed report can still come between the write and the hang. So by [the rule for races](1991-the-independent-scripts-on-the-swapped-tree.md) this case is marked `=>?`,
+It still held in 3 of 12 plays beside a load of 200, in one of them though the attach had failed. That was not traced. So by [the rule for races](1991-the-independent-scripts-on-the-swapped-tree.md) this case is marked `=>?`,
 and so are five more whose triggers rest on the state of a log, a sleep or a poll: those of 2313, 2314, 2627, 2628 and 2632. Each still accepts no other failure. **The cost** is that CI will not notice when one of them is fixed.

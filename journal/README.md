@@ -432,3 +432,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2805](2805-a-paused-manager-let-a-writer-open.md) | A paused manager let a writer leave a volume unreadable |
 | [2806](2806-a-guest-that-started-beside-2f-dead-never-writes.md) | A guest that started beside 2f dead servers never writes, though both are replaced |
 | [2807](2807-a-guests-reads-stop-while-the-manager-misses-two-servers.md) | A guest's reads stop when its reader leaves while the manager is cut off from two servers |
+| [2881](2881-a-failed-limit-that-was-taken-back-returned-in-a-restore.md) | A failed limit that was taken back returned in a restore |
+| [2882](2882-a-rollback-just-after-2f-servers-hang-leaves-its-volume-unreadable.md) | A rollback just after 2f servers hang leaves its volume unreadable |
+| [2883](2883-a-grown-volume-gets-enospc-beside-empty-servers-after-a-restart.md) | A grown volume gets ENOSPC beside empty servers after a restart |

@@ -73,7 +73,9 @@ pub(crate) fn check_name(registry: &Registry, name: &str, id: VolumeId) -> Resul
 /// Refuses unless the volume's record has the size, the limits and the flattening that are wanted of it.
 pub(crate) fn check_settings(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
     check_name(registry, name, id)?;
-    if registry.volumes[&id].has_new_settings() {
+    // A proposal that is under way may have settings that have since been taken back.
+    let entry = &registry.volumes[&id];
+    if entry.has_new_settings() || !entry.proposed_space.is_empty() {
         return Err(unconfirmed(&format!(
             "the change to {name} is made, but too few servers have confirmed it, so it could be undone \
              if the manager's database were lost now"

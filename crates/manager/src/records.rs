@@ -425,7 +425,7 @@ impl Records {
             self.parked_in.insert(next.id);
             return Stage::Free;
         }
-        parts.propose(next, cause, None)
+        parts.propose_noted(next, cause)
     }
 
     /// Takes the first ticket whose sender has some of its share left.
@@ -600,10 +600,15 @@ impl Parts<'_> {
         }
     }
 
-    /// The wish may be taken back meanwhile, and a restart must still know the notice for its own.
+    /// The wish may be taken back meanwhile. A restart must still know the proposal for its own, and use its
+    /// revision up.
+    fn propose_noted(&mut self, next: Volume, cause: Cause) -> Stage {
+        self.registry.note_proposal(next.id);
+        self.propose(next, cause, None)
+    }
+
     fn propose_notice(&mut self, id: VolumeId, cause: Cause) -> Stage {
-        self.registry.note_proposal(id);
-        self.propose(next::copy(self.registry.volume(id)), cause, None)
+        self.propose_noted(next::copy(self.registry.volume(id)), cause)
     }
 
     /// Returns the most members that must store it.

@@ -33,6 +33,26 @@ fn contents(world: &World) -> Volume {
     }
 }
 
+/// Only s0 hears the change's proposals, but for the first if `has_notice`.
+fn fail_to_change(world: &mut World, change: AdminRequest, has_notice: bool) {
+    let revision = |world: &World| world.manager.volumes().next().unwrap().volume.revision;
+    let before = revision(world);
+    (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 2);
+    world.hosts[A].is_cut_off = true;
+    let request = world.stamped(change);
+    if has_notice {
+        world.post("manager", request.clone());
+        world.run(SECOND / 5);
+    }
+    (world.servers[1..].iter_mut()).for_each(|it| it.is_deaf = true);
+    if !has_notice {
+        world.post("manager", request);
+    }
+    world.hold_heartbeats(3 * SECOND);
+    world.run(2 * SECOND);
+    assert_eq!(revision(world), before + u64::from(has_notice));
+}
+
 /// Starts the manager on a snapshot while s0 is away, and then on a back-up while s5 is.
 fn assert_a_restore_changes_nothing(world: &mut World, snapshot: DatabaseCopy) {
     // A commit would use the revision up.
@@ -72,23 +92,12 @@ fn no_failed_change_takes_effect_after_a_rollback_and_a_restore() {
             force,
         },
     ];
-    for (change, records_before_the_cut) in changes.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+    for (change, has_notice) in changes.iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::with_volume(6);
         world.run(5 * SECOND);
         let snapshot = world.manager.copy();
 
-        (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 10);
-        let cut =
-            |world: &mut World| (world.servers[1..].iter_mut()).for_each(|it| it.is_deaf = true);
-        if records_before_the_cut == 0 {
-            cut(&mut world);
-        }
-        world.hosts[A].is_cut_off = true;
-        world.admin(change.clone()).unwrap();
-        cut(&mut world);
-        world.hold_heartbeats(2 * SECOND);
-        world.run(SECOND);
-
+        fail_to_change(&mut world, change.clone(), has_notice);
         world.servers.iter_mut().for_each(|it| it.is_deaf = false);
         assert_a_restore_changes_nothing(&mut world, snapshot);
     }
@@ -117,4 +126,50 @@ fn a_restart_knows_the_notice_of_a_change_that_was_taken_back() {
     (0..4).for_each(|index| world.servers[index].is_deaf = false);
     world.run(10 * SECOND);
     assert!(!is_recovering(&mut world));
+}
+
+/// The notice is signed, but the limit itself reaches only s0.
+fn take_back_a_limit_that_one_server_has(world: &mut World) {
+    fail_to_change(world, set_limits(few_requests()), true);
+    world.admin(set_limits(Limits::default())).unwrap();
+    assert_eq!(world.record("v").limits, Limits::default());
+}
+
+#[test]
+fn a_limit_that_was_taken_back_does_not_return_after_a_restart_and_a_restore() {
+    let mut world = World::with_volume(6);
+    world.run(5 * SECOND);
+    let backup = world.manager.copy();
+    take_back_a_limit_that_one_server_has(&mut world);
+
+    world.kill(0);
+    world.restart_manager();
+    world.servers.iter_mut().for_each(|it| it.is_deaf = false);
+    world.run(5 * SECOND);
+    world.start(0);
+    world.run(5 * SECOND);
+
+    world.kill(5);
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run(10 * SECOND);
+    world.resume(true).unwrap();
+    assert_eq!(contents(&world).limits, Limits::default());
+}
+
+#[test]
+fn taking_a_limit_back_is_not_confirmed_while_its_proposal_is_on_its_way() {
+    let mut world = World::with_volume(6);
+    world.run(5 * SECOND);
+    let check = AdminRequest::CheckSettings {
+        id: world.record("v").id,
+        at_every_gateway: false,
+        name: "v".into(),
+    };
+    take_back_a_limit_that_one_server_has(&mut world);
+    world.run(15 * SECOND);
+    assert!(world.admin(check.clone()).is_err());
+
+    world.servers.iter_mut().for_each(|it| it.is_deaf = false);
+    world.run_until(|it| it.admin(check.clone()).is_ok());
+    assert_eq!(contents(&world).limits, Limits::default());
 }
