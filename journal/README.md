@@ -435,3 +435,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2881](2881-a-failed-limit-that-was-taken-back-returned-in-a-restore.md) | A failed limit that was taken back returned in a restore |
 | [2882](2882-a-rollback-just-after-2f-servers-hang-leaves-its-volume-unreadable.md) | A rollback just after 2f servers hang leaves its volume unreadable |
 | [2883](2883-a-grown-volume-gets-enospc-beside-empty-servers-after-a-restart.md) | A grown volume gets ENOSPC beside empty servers after a restart |
+| [2850](2850-a-restarted-guest-got-eio-where-it-had-read.md) | A restarted guest got EIO where it had just read |
+| [2851](2851-a-suspended-entry-in-a-cut-link-undid-a-survivors-write.md) | A suspended entry in a cut link undid a survivor's write |
+| [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |

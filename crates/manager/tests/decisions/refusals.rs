@@ -238,6 +238,40 @@ fn stall_an_entry(world: &mut World, byte: u8) -> (Task<Result<Reply, Error>>, P
     (write, progress)
 }
 
+/// A suspended write's entry arrives after a survivor has written there.
+fn outrun_an_entry(is_cut_off: bool) {
+    for byte in 2..6 {
+        let mut world = with_shared_volume(64 * MIB);
+        change(&mut world, 0..1, 1).unwrap();
+        world.hosts[A].latency = SECOND / 10;
+        let progress = Progress::default();
+        let _dead = world.attempt(A, "v", request(0..1, byte), progress.clone());
+        world.run(SECOND / 1000);
+        world.hosts[A].latency = 8 * SECOND;
+        world.hosts[A].is_cut_off = is_cut_off;
+        world.run(SECOND);
+        progress.set_suspended(true);
+        world.run(3 * SECOND);
+
+        let survivors = world.request(B, "v", request(0..1, 9));
+        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
+        world.run(10 * SECOND);
+        check(&mut world, B, "v", &[9]);
+    }
+}
+
+#[test]
+fn a_suspended_entry_that_is_still_on_its_way_does_not_land_on_a_survivors_write() {
+    outrun_an_entry(false);
+}
+
+/// An open bug. Nobody knows that the log must be closed.
+#[test]
+#[should_panic(expected = "Wrong: v differs")]
+fn nor_does_one_whose_gateway_is_cut_off_from_the_manager() {
+    outrun_an_entry(true);
+}
+
 #[test]
 fn a_live_sharers_halted_entry_is_stored_without_the_manager() {
     for is_abandoned in [false, true] {

@@ -370,7 +370,7 @@ impl Sharer {
     /// Ends when a quorum has the entry that `send` stores.
     ///
     /// A survivor that has seen nothing of a dead client's entry may take the same timestamp, and lose the tie. So a
-    /// halted entry waits, and an abandoned one is left to a close. But its client may be alive, and must not wait for an absent manager.
+    /// halted entry is left to a close, unless it is resumed first. But its client may be alive, and must not wait for an absent manager.
     async fn store<Sent: Future<Output = ()>>(
         &self,
         log: &SharedLog,
@@ -388,12 +388,13 @@ impl Sharer {
             if first(send().map(|()| true), halted.map(|()| false)).await {
                 return;
             }
+            // What a link has been given may still arrive, and only a close makes that void.
+            log.ask_for_close();
             if progress.resumed().await.is_err() {
                 break;
             }
         }
 
-        log.ask_for_close();
         let without_manager = async {
             loop {
                 log.next_time().await;
