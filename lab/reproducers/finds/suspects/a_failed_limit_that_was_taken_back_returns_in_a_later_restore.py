@@ -1,7 +1,7 @@
 """A command that has failed cannot take effect later, and a restore keeps one that has succeeded (P85; entry 2671).
 
 1. After a back-up, `volume limit --iops 10` has its notice stored, but then reaches only one server, and fails.
-2. The admin takes it back with `--iops off`, which succeeds. The manager restarts, while the link to that server is slow.
+2. The admin takes it back with `--iops off`, which need not be confirmed yet. The manager restarts, while the link to that server is slow.
 3. Later the manager is lost, and the back-up is restored, while another link is cut for a moment.
 
 With `control` the change reaches no server. `unnoticed` is for builds that give no notice.
@@ -29,7 +29,7 @@ def case():
         c.requests_held.update(away)
         c.answers_held.clear()
         assert change.result(10)[0]
-        say(c.sh("volume", "limit", "web", "--iops", "off"))
+        say(c.run("volume", "limit", "web", "--iops", "off", timeout=3))
 
         c.kill("manager")
         c.cut(*links)
