@@ -6,8 +6,7 @@
 
 **Cause.** The refusal now outlasted its connection, and the reads of a connection that had not written did not end it, since that may be a tool's.
 
-**Fix.** Such reads count as soon as that connection writes.
+**Open.** A fix counted such reads as soon as that connection wrote. A stopped QEMU's back-up job then ended the refusal too, and [an acknowledged write was lost](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md). That is worse than the error, so the fix was undone.
+An untried one counts them only if the refused connection has ended with `NBD_CMD_DISC`.
 
-**Cost.** A stopped QEMU that reconnects and then runs a back-up job ends its refusal by those reads, as it does on its first connection.
-
-**Tests.** `a_restarted_guest_may_write_where_it_has_just_read`, and `lab/reproducers/finds/writes/a_restarted_guest_gets_eio_where_it_has_just_read.py`.
+**Tests.** `a_restarted_guest_may_write_where_it_has_just_read` is expected to fail. `lab/reproducers/finds/writes/a_restarted_guest_gets_eio_where_it_has_just_read.py` shows it with QEMU.

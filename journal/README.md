@@ -438,3 +438,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2850](2850-a-restarted-guest-got-eio-where-it-had-read.md) | A restarted guest got EIO where it had just read |
 | [2851](2851-a-suspended-entry-in-a-cut-link-undid-a-survivors-write.md) | A suspended entry in a cut link undid a survivor's write |
 | [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |
+| [2884](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md) | A back-up of a stopped guest ends its refusal |
