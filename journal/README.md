@@ -439,3 +439,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2851](2851-a-suspended-entry-in-a-cut-link-undid-a-survivors-write.md) | A suspended entry in a cut link undid a survivor's write |
 | [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |
 | [2884](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md) | A back-up of a stopped guest ends its refusal |
+| [2885](2885-what-the-fixes-have-cost.md) | What the fixes have cost |
