@@ -440,3 +440,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |
 | [2884](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md) | A back-up of a stopped guest ends its refusal |
 | [2885](2885-what-the-fixes-have-cost.md) | What the fixes have cost |
+| [2900](2900-the-promises-after-the-last-fix.md) | The promises after the last fix |
