@@ -4,6 +4,13 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 
 | lead | near |
 |---|---|
+| A dead sharer's write that a zero window holds back in a proxy counts as fresh when it arrives. | 2849 |
+| A notice may outlive a wish that was taken back while petitions were parked, so that a later change gets none. | 2671 |
+| Seen once: a restore carried out a `server remove --force` that had been cancelled. | 2004 |
+| Seen three times: a restore just after a swap of a disk loses that server's name and rack. | 2660 |
+| Seen once each: `status --wait-ok` took 48 s after two blank disks and a third server's restart, and a gateway's restart beside two dead servers stopped a guest that only read. | 2801 |
+| A trim's search for room on full disks begins again at each close. | 2890 |
+| `can-stop` ignores idle logs, and a repeat of an unconfirmed `api-token revoke` ignores `--wait`. | 2877 |
 | More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |
 | Seen: a salvaged volume does not open if the index of its last commit is on fewer than m servers, though m have its older data. | 2666 |
 | After `server remove --force`, blocks behind a lost segment stay unreadable until they are overwritten. | 2008 |

@@ -30,7 +30,7 @@ Shared volumes, wider codes, takeovers and rebuilds were not timed, and most add
 
 ## Availability
 
-Where a wait or an error competed with a loss, the loss gave way.
+We took a wait or an error wherever it ended a loss.
 
 | what is worse now | entries |
 |---|---|
