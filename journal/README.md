@@ -441,3 +441,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2884](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md) | A back-up of a stopped guest ends its refusal |
 | [2885](2885-what-the-fixes-have-cost.md) | What the fixes have cost |
 | [2900](2900-the-promises-after-the-last-fix.md) | The promises after the last fix |
+| [2886](2886-sharers-wait-for-a-manager-that-dies-during-a-close.md) | Sharers wait for a manager that dies during a close |

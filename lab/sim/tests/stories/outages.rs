@@ -1,4 +1,4 @@
-//! Open bugs: calls that wait for a manager, although no quota or log is used up, and no close has begun.
+//! Open bugs: calls that wait for a manager, although no quota or log is used up.
 
 use stonework_lab_sim::{Action, Site, Story};
 use stonework_volume::Role;
@@ -37,6 +37,27 @@ fn a_standby_is_read_while_no_manager_runs() {
         story.step(Action::Notify);
         story.wait(60);
         assert!(read.outcome().is_some(), "the standby waits for a manager");
+        story.must_succeed(read);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the sharer waits for a manager")]
+fn a_sharer_reads_on_when_the_manager_dies_during_a_close() {
+    Story::tell(|story| {
+        let [writer, reader] = story.writers();
+        let write = story.write(writer, 0);
+        story.must_succeed(write);
+        let lists = story.hold(Site::List, Story::ALL);
+        story.step(Action::Move);
+        story.step(Action::Notify);
+        story.wait(5);
+        story.step(Action::Outage);
+        story.go(lists);
+
+        let read = story.read(reader, 0);
+        story.wait(60);
+        assert!(read.outcome().is_some(), "the sharer waits for a manager");
         story.must_succeed(read);
     });
 }
