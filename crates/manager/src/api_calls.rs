@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use stonework_api::{ApiConfig, Responder, Server, StartError};
 use stonework_control::BearerRequest;
 use stonework_control::message::Response;
-
-use crate::long_polls::Link;
+use stonework_manager_core::Link;
 
 /// The calls get one part in so many of the loop's time.
 const TIME_SHARE: u32 = 4;

@@ -6,18 +6,17 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::time::{Duration, Instant, SystemTime};
+use std::{env, fs, io};
 
 use stonework_control::{self as control, KeyFileError, ManagerAddress, ManagerClient};
 use stonework_control::{create_file, load_key, rename_file, replace_file, replace_key};
+use stonework_manager_core::{LoadError, State, UnloggedAct};
 use stonework_map::NodeKey;
 
-use crate::audit::UnloggedAct;
 use crate::config::Config;
 use crate::database::{self, Change, Database, DatabaseError, Embedded, Etcd, Row};
 use crate::origin::Origin;
-use crate::registry::State;
 
 const HEADING: &[u8] = b"stonework backup 1\n";
 const LEAD_POLL: Duration = Duration::from_millis(200);
@@ -70,6 +69,12 @@ pub enum BackupError {
     NoEtcd,
 }
 
+impl From<LoadError> for BackupError {
+    fn from(error: LoadError) -> Self {
+        Self::Database(error.into())
+    }
+}
+
 /// What was copied.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct Contents {
@@ -81,14 +86,9 @@ pub struct Contents {
 
 impl Contents {
     fn of(state: &State) -> Self {
-        let volumes = state
-            .volumes
-            .keys()
-            .filter(|&&id| !state.is_deleted(id))
-            .count();
         Self {
-            servers: state.servers.len(),
-            volumes,
+            servers: state.count_servers(),
+            volumes: state.count_volumes(),
         }
     }
 }
@@ -144,7 +144,7 @@ pub fn restore(config: &Config, file: &Path) -> Result<Contents, BackupError> {
         replace_key(&config.key_file, &key)?;
     }
     state.begin_recovery();
-    state.note_act(UnloggedAct::of_this_process("restored a back-up"));
+    state.note_act(act_of_this_process("restored a back-up"));
     database.commit(&as_changes(updated(rows, &mut state)))?;
     database.resign();
     Ok(Contents::of(&state))
@@ -163,7 +163,7 @@ pub fn migrate(config: &Config) -> Result<Contents, BackupError> {
     let mut state = State::load(&rows, load_key(&config.key_file)?.public())?;
     // No start on etcd could tell that the directory was a copy.
     Origin(config.data_dir.clone()).check(&mut state, &config.admins);
-    state.note_act(UnloggedAct::of_this_process("moved the state to etcd"));
+    state.note_act(act_of_this_process("moved the state to etcd"));
     let (rows, contents) = (updated(rows, &mut state), Contents::of(&state));
     lead(&mut etcd, config)?;
     let present = etcd.load()?;
@@ -178,6 +178,17 @@ pub fn migrate(config: &Config) -> Result<Contents, BackupError> {
     set_aside
         .map(|()| contents)
         .map_err(|error| BackupError::File(file, error))
+}
+
+/// Such a command uses no admin's key, so it is put down to the user who runs it.
+fn act_of_this_process(what: &str) -> UnloggedAct {
+    let user = env::var("SUDO_USER").or_else(|_| env::var("USER"));
+    let host = fs::read_to_string("/proc/sys/kernel/hostname");
+    let (user, host) = (user.unwrap_or_default(), host.unwrap_or_default());
+    let uid = rustix::process::getuid().as_raw();
+    let by = format!("{user}@{} (uid {uid})", host.trim());
+    let at_seconds = (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs());
+    UnloggedAct::new(what.into(), by, at_seconds)
 }
 
 /// Waits out a leader that has died, but not one that lives.

@@ -14,9 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use stonework_control::rename_file;
+use stonework_manager_core::State;
 use stonework_map::PublicKey;
-
-use crate::registry::State;
 
 const PREFIX: &str = "origin-";
 

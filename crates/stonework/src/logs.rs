@@ -10,7 +10,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use stonework_manager::AUDIT_TARGET;
+use stonework_manager_core::AUDIT_TARGET;
 use stonework_task::TokenBucket;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
@@ -123,7 +123,7 @@ mod tests {
 
     use stonework_control::message::{AdminRequest, Request};
     use stonework_control::{HeartbeatReport, Invitation, Purpose, Role, VolumeSpec};
-    use stonework_manager::{Simulated, SimulatedSettings};
+    use stonework_manager_core::{Simulated, SimulatedSettings};
     use stonework_map::{Access, Code, Limits, NodeKey, PublicKey};
 
     use super::*;

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{ManagerClient, Refusal, RefusalKind};
-use stonework_manager::is_same_domain;
+use stonework_manager_core::is_same_domain;
 
 use crate::admin::Admin;
 use crate::output::say;

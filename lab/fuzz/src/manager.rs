@@ -11,7 +11,7 @@ use stonework_control::message::{
     self, AdminRequest, NodeRequest, Reply, Request, Response, Stamp,
 };
 use stonework_control::{HeartbeatReport, RefusalKind, Role, Usage, VolumeSpec};
-use stonework_manager::{Simulated, SimulatedSettings, StewardCommand, StewardReport};
+use stonework_manager_core::{Simulated, SimulatedSettings, StewardCommand, StewardReport};
 use stonework_map::*;
 
 use crate::script::Script;

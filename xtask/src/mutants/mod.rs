@@ -54,7 +54,7 @@ impl Simulator {
                 .pop()
                 .context("cargo built no program")?,
             tests: build_programs(
-                "test --no-run --test stories --package stonework-manager --test decisions",
+                "test --no-run --test stories --package stonework-manager-core --test decisions",
             )?,
         })
     }

@@ -6,10 +6,8 @@
 
 use std::path::PathBuf;
 
-pub(crate) use stonework_control::message::Row;
-
-/// A key and its new value, or `None` to remove it.
-pub(crate) type Change = (Vec<u8>, Option<Vec<u8>>);
+use stonework_manager_core::LoadError;
+pub(crate) use stonework_manager_core::{Change, Row};
 
 /// All that the manager asks of a database. It has one leader at a time, and after any error that
 /// may be another.
@@ -100,6 +98,16 @@ pub enum DatabaseError {
     /// Another manager leads.
     #[error("another manager has taken the lead")]
     Fenced,
+}
+
+impl From<LoadError> for DatabaseError {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::Format => Self::Format,
+            LoadError::Damaged => Self::Damaged,
+            LoadError::OtherKey(key) => Self::OtherKey(key),
+        }
+    }
 }
 
 impl DatabaseError {

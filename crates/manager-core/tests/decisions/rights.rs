@@ -6,7 +6,7 @@ use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{
     Attachment, HeartbeatReport, Invitation, Purpose, RefusalKind, Role, SignedRecord, TokenSecret,
 };
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 use stonework_map::{Access, Signed};
 
 use crate::world::*;

@@ -16,7 +16,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::message::{AdminRequest, Reply};
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 use stonework_map::{Group, GroupId, ServerId, Verified};
 
 use crate::restores::is_recovering;

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::message::{AdminRequest, Reply};
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 
 use crate::world::*;
 

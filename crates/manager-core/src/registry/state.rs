@@ -23,9 +23,9 @@ use stonework_mutant::mutant;
 
 use super::checksum::{self, Checksum};
 use crate::audit::UnloggedAct;
-use crate::database::{Change, DatabaseError, Row};
 use crate::domains;
 use crate::names::UNNAMED;
+use crate::rows::{Change, LoadError, Row};
 
 /// The key of the row of [`Meta`]. Each format of the rows has its own, so that a release refuses
 /// the others.
@@ -38,7 +38,7 @@ const DEFAULT_REBUILD_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// The counters, which only rise, and the commands that apply to all servers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Meta {
+pub struct Meta {
     pub(crate) manager: PublicKey,
     pub(crate) last_server: u32,
     pub(crate) last_group: u32,
@@ -54,14 +54,14 @@ pub(crate) struct Meta {
     /// The state is known to be out of date.
     pub(crate) is_recovering: bool,
     /// The database was empty, and not that of a new cluster, and no server has been found since.
-    pub(crate) is_blank: bool,
+    pub is_blank: bool,
     /// Where `last_number` leapt to when the last recovery ended.
     pub(crate) resumed_at: u64,
     /// The last term that has checked every log. No proposal of an earlier term has been signed, unless
     /// the state has its record.
     pub(crate) checked_term: Term,
-    /// See [`crate::origin`].
-    pub(crate) origin: Option<u128>,
+    /// The birth time of the file by which a data directory is told from a copy of it.
+    pub origin: Option<u128>,
     pub(crate) doubts: Doubts,
 }
 
@@ -507,12 +507,12 @@ impl<K, V> Deref for Table<K, V> {
 impl<K: Ord + Clone + BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
     Table<K, V>
 {
-    fn load(tag: u8, rows: &[Row]) -> Result<Self, DatabaseError> {
+    fn load(tag: u8, rows: &[Row]) -> Result<Self, LoadError> {
         let entries = rows
             .iter()
             .filter_map(|(key, value)| Some((key.strip_prefix(&[tag])?, value)))
             .map(|(key, value)| Ok((decode(key)?, decode(value)?)))
-            .collect::<Result<_, DatabaseError>>()?;
+            .collect::<Result<_, LoadError>>()?;
         Ok(Self {
             tag,
             entries,
@@ -559,12 +559,14 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
-fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DatabaseError> {
-    borsh::from_slice(bytes).map_err(|_| DatabaseError::Format)
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, LoadError> {
+    borsh::from_slice(bytes).map_err(|_| LoadError::Format)
 }
 
-pub(crate) struct State {
-    pub(crate) meta: Meta,
+/// All that the manager stores.
+pub struct State {
+    /// What belongs to no table.
+    pub meta: Meta,
     committed_meta: Option<Meta>,
     checksum: Checksum,
     pub(crate) servers: Table<ServerId, ServerEntry>,
@@ -595,7 +597,7 @@ pub(crate) struct State {
 
 impl State {
     /// The state of a cluster whose manager's key has signed nothing yet.
-    pub(crate) fn of_new_cluster(manager: PublicKey) -> Self {
+    pub fn of_new_cluster(manager: PublicKey) -> Self {
         let mut state = Self::load(&[], manager).expect("there are no rows to be wrong");
         state.meta.is_recovering = false;
         state.meta.is_blank = false;
@@ -603,11 +605,11 @@ impl State {
     }
 
     /// Reads the rows. Without any, the state has been lost, and must be recovered.
-    pub(crate) fn load(rows: &[Row], manager: PublicKey) -> Result<Self, DatabaseError> {
+    pub fn load(rows: &[Row], manager: PublicKey) -> Result<Self, LoadError> {
         // A release with another format may have another checksum too, so the format comes first.
         let meta_row = rows.iter().find(|(key, _)| key == META_KEY);
         if meta_row.is_none() && !rows.is_empty() {
-            return Err(DatabaseError::Format);
+            return Err(LoadError::Format);
         }
         let checksum = Checksum::verify(rows)?;
         let committed_meta: Option<Meta> = meta_row.map(|(_, value)| decode(value)).transpose()?;
@@ -628,7 +630,7 @@ impl State {
             doubts: Doubts::default(),
         });
         if meta.manager != manager {
-            return Err(DatabaseError::OtherKey(meta.manager));
+            return Err(LoadError::OtherKey(meta.manager));
         }
         Ok(Self {
             meta,
@@ -653,7 +655,7 @@ impl State {
     }
 
     /// What has changed since the last call.
-    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+    pub fn take_changes(&mut self) -> Vec<Change> {
         let mut changes = Vec::new();
         self.servers.take_changes(&mut changes);
         self.nodes.take_changes(&mut changes);
@@ -680,32 +682,33 @@ impl State {
     }
 
     /// Whether the changes are to volumes' entries alone. Those of an admin include an idempotency key.
-    pub(crate) fn are_only_records(changes: &[Change]) -> bool {
+    pub fn are_only_records(changes: &[Change]) -> bool {
         changes
             .iter()
             .all(|(key, _)| key[0] == VOLUMES || key == checksum::KEY)
     }
 
     /// Whether the two databases differ at most in their unlogged acts.
-    pub(crate) fn are_alike(first: &[Row], second: &[Row]) -> bool {
+    pub fn are_alike(first: &[Row], second: &[Row]) -> bool {
         let matters = |(key, _): &&Row| key.first() != Some(&UNLOGGED_ACTS) && key != checksum::KEY;
         (first.iter().filter(matters)).eq(second.iter().filter(matters))
     }
 
     /// Leaves a line of the audit trail for the next manager to write.
-    pub(crate) fn note_act(&mut self, act: UnloggedAct) {
+    pub fn note_act(&mut self, act: UnloggedAct) {
         let number = self.unlogged_acts.len() as u64;
         self.unlogged_acts.insert(number, act);
     }
 
-    pub(crate) fn log_acts(&mut self) {
+    /// Writes those lines, and forgets them.
+    pub fn log_acts(&mut self) {
         for number in Vec::from_iter(self.unlogged_acts.keys().copied()) {
             (self.unlogged_acts.remove(&number).iter()).for_each(UnloggedAct::log);
         }
     }
 
     /// The state is from a back-up or an old copy.
-    pub(crate) fn begin_recovery(&mut self) {
+    pub fn begin_recovery(&mut self) {
         self.meta.is_recovering = true;
         self.void_tokens();
         let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
@@ -718,7 +721,7 @@ impl State {
     }
 
     /// The state is a copy, which may or may not be the newest. `listed` are the admins of the manager's file.
-    pub(crate) fn doubt(&mut self, listed: &[PublicKey]) {
+    pub fn doubt(&mut self, listed: &[PublicKey]) {
         self.void_tokens();
         // The removal of an admin that has joined leaves no trace on the servers.
         let joined = (self.nodes.iter())
@@ -759,6 +762,19 @@ impl State {
     }
 
     /// Whether the volume is deleted, or is about to be.
+    /// How many servers the cluster has.
+    pub fn count_servers(&self) -> usize {
+        self.servers.len()
+    }
+
+    /// How many volumes it has, not counting deleted ones.
+    pub fn count_volumes(&self) -> usize {
+        self.volumes
+            .keys()
+            .filter(|&&id| !self.is_deleted(id))
+            .count()
+    }
+
     pub(crate) fn is_deleted(&self, id: VolumeId) -> bool {
         self.volumes[&id].is_deleted
     }

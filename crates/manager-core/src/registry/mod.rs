@@ -45,15 +45,17 @@ pub(crate) use self::events::{Event, RecordRef};
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::namesakes::provisional_node_name;
 pub(crate) use self::state::{
-    ApiTokenEntry, AttachmentEntry, Capacity, Intent, NodeEntry, ServerEntry, State, Target,
-    TokenEntry, VolumeEntry, log_members, members, next, sources,
+    ApiTokenEntry, AttachmentEntry, Capacity, Intent, NodeEntry, ServerEntry, Target, TokenEntry,
+    VolumeEntry, log_members, members, next, sources,
 };
+pub use self::state::{Meta, State};
 pub(crate) use self::terms::{MAX_TERM, term_of};
-use crate::database::Change;
+use crate::rows::Change;
 
 /// Whose a key is. This decides which requests the key may make.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Principal {
+#[allow(missing_docs, reason = "the names say all")]
+pub enum Principal {
     Admin,
     Server(ServerId),
     Node(String),
@@ -69,7 +71,8 @@ impl Principal {
     }
 }
 
-pub(crate) struct Registry {
+/// All that has been decided, and the key that signs it.
+pub struct Registry {
     state: State,
     key: NodeKey,
     events: Vec<Event>,
@@ -189,7 +192,7 @@ impl Registry {
     }
 
     /// Whether the state is not known to be out of date.
-    pub(crate) fn is_current(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         !self.state.meta.is_recovering
     }
 

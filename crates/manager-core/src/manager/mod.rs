@@ -39,7 +39,6 @@ use stonework_map::{GoodSignatures, NodeKey, PinId, PublicKey, ServerId, VolumeI
 
 use crate::claims::Claims;
 use crate::confirmation::Revoked;
-use crate::database::Change;
 use crate::heartbeats::Heartbeats;
 use crate::liveness::Liveness;
 use crate::long_polls::{Link, LongPolls};
@@ -51,6 +50,7 @@ use crate::recovery::Recovery;
 use crate::registry::{Principal, Registry, State};
 use crate::requests::{keys, maintenance};
 use crate::rights::Rights;
+use crate::rows::Change;
 use crate::settings::Settings;
 use crate::status::{HealthReport, Loads, Suspects, Views};
 use crate::steward::{StewardCommand, StewardReport};
@@ -97,13 +97,17 @@ enum Awaited {
 }
 
 /// What a turn has brought. The rest may leave only once the changes are durable.
-pub(crate) struct Outputs {
-    pub(crate) changes: Vec<Change>,
-    pub(crate) responses: Vec<(Link, Response)>,
-    pub(crate) commands: Vec<StewardCommand>,
+pub struct Outputs {
+    /// For the database.
+    pub changes: Vec<Change>,
+    /// For the links.
+    pub responses: Vec<(Link, Response)>,
+    /// For the steward.
+    pub commands: Vec<StewardCommand>,
 }
 
-pub(crate) struct Manager {
+/// All of the manager's parts.
+pub struct Manager {
     registry: Registry,
     liveness: Liveness,
     watchers: Watchers,
@@ -131,7 +135,7 @@ pub(crate) struct Manager {
 
 impl Manager {
     /// `wall_clock` is the time since 1970.
-    pub(crate) fn new(
+    pub fn new(
         state: State,
         key: NodeKey,
         admins: &[PublicKey],
@@ -169,38 +173,36 @@ impl Manager {
         manager
     }
 
-    pub(crate) fn registry(&self) -> &Registry {
+    /// All that has been decided.
+    pub fn registry(&self) -> &Registry {
         &self.registry
     }
 
     /// Says how long ago 1970 was. Only tokens, terms and maintenance depend on it.
-    pub(crate) fn set_wall_clock(&mut self, wall_clock: Duration) {
+    pub fn set_wall_clock(&mut self, wall_clock: Duration) {
         self.wall_clock = wall_clock;
         self.recovery.wall_clock = wall_clock;
     }
 
-    pub(crate) fn set_database_space(&mut self, space: Option<DatabaseSpace>) {
+    /// Says how much room the database has, for the status.
+    pub fn set_database_space(&mut self, space: Option<DatabaseSpace>) {
         self.database_space = space;
     }
 
-    pub(crate) fn allow_for_takeover(&mut self, takeover: Duration) {
+    /// Says how long a leader may be silent before another manager takes over.
+    pub fn allow_for_takeover(&mut self, takeover: Duration) {
         self.liveness.allow_for_takeover(takeover);
     }
 
     /// Whether the link has a request that has had no response yet. It may not send another.
-    pub(crate) fn owes(&self, link: Link) -> bool {
+    pub fn owes(&self, link: Link) -> bool {
         self.polls.owes(link)
     }
 
     // Inputs.
 
-    pub(crate) fn handle_request(
-        &mut self,
-        link: Link,
-        key: PublicKey,
-        request: Request,
-        now: Instant,
-    ) {
+    /// Takes a request on a link that is owed no response.
+    pub fn handle_request(&mut self, link: Link, key: PublicKey, request: Request, now: Instant) {
         self.liveness.set_time(now);
         self.polls.handle_request(link);
         if let Some(response) = self.route(link, key, request).transpose() {
@@ -209,7 +211,8 @@ impl Manager {
         self.dispatch_events();
     }
 
-    pub(crate) fn handle_link_down(&mut self, link: Link, key: PublicKey, now: Instant) {
+    /// The link has closed.
+    pub fn handle_link_down(&mut self, link: Link, key: PublicKey, now: Instant) {
         self.liveness.set_time(now);
         self.rights.forget(link);
         if let Some(Held::Record(volume, _)) = self.polls.handle_link_down(link) {
@@ -224,7 +227,8 @@ impl Manager {
         }
     }
 
-    pub(crate) fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
+    /// Takes what the steward has to tell.
+    pub fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
         self.liveness.set_time(now);
         let (own_term, key) = (self.registry.meta.term, self.registry.meta.manager);
         match report {
@@ -288,7 +292,7 @@ impl Manager {
     }
 
     /// Takes back a check that has been run. Its commit is dropped if the sender waits no longer.
-    pub(crate) fn handle_vote_check(&mut self, check: VoteCheck) {
+    pub fn handle_vote_check(&mut self, check: VoteCheck) {
         self.vote_checks.end(&check);
         if let Sender::Link(link) = check.ticket.sender
             && let Some(held) = self.polls.held_mut(link)
@@ -310,7 +314,7 @@ impl Manager {
     }
 
     /// Does the work that is due.
-    pub(crate) fn advance(&mut self, now: Instant) {
+    pub fn advance(&mut self, now: Instant) {
         self.liveness.set_time(now);
         self.records.begin_turn();
         let is_tick = self.tick_at <= now;
@@ -351,7 +355,7 @@ impl Manager {
     // Outputs.
 
     /// When to call [`Manager::advance`] if nothing else happens.
-    pub(crate) fn poll_timeout(&self) -> Instant {
+    pub fn poll_timeout(&self) -> Instant {
         let next_turn = self.records.needs_turn().then(|| self.liveness.now());
         [
             self.polls.next_deadline(),
@@ -365,11 +369,12 @@ impl Manager {
 
     /// The driver runs each and [hands it back](Self::handle_vote_check). They wait for no commit to the
     /// database, since they tell nobody anything.
-    pub(crate) fn take_vote_checks(&mut self) -> Vec<VoteCheck> {
+    pub fn take_vote_checks(&mut self) -> Vec<VoteCheck> {
         self.vote_checks.take_due()
     }
 
-    pub(crate) fn take_outputs(&mut self) -> Outputs {
+    /// Ends a turn.
+    pub fn take_outputs(&mut self) -> Outputs {
         let responses = self.polls.take_responses().into_iter();
         Outputs {
             changes: self.registry.take_changes(),
@@ -380,7 +385,7 @@ impl Manager {
 
     /// It changes nothing. Between two turns it shows only what has been committed, and volumes' records that
     /// their logs have stored as proposals.
-    pub(crate) fn overview(&self) -> Overview {
+    pub fn overview(&self) -> Overview {
         self.health(false).overview()
     }
 

@@ -8,11 +8,6 @@
 //! keep the others' waiting. Its further commits go straight to its share of the manager's turns.
 
 use std::collections::HashMap;
-use std::io;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
-use std::task::Waker;
-use std::thread;
 
 use stonework_map::{Credentials, Petition, PublicKey, VolumeId};
 
@@ -22,14 +17,11 @@ use crate::registry::Registry;
 /// By [`Ticket::cost`].
 const MAX_HOST_COST: usize = 16;
 
-/// These check more commits than the manager's loop can take.
-const MAX_THREADS: usize = 4;
-
 /// Tells a request from the later ones on its link.
 pub(crate) type CheckId = u64;
 
 /// One commit on its way through a check.
-pub(crate) struct VoteCheck {
+pub struct VoteCheck {
     pub(crate) id: CheckId,
     pub(crate) ticket: Ticket,
     present: Credentials,
@@ -41,7 +33,7 @@ impl VoteCheck {
     }
 
     /// Does the work, on any thread.
-    pub(crate) fn run(mut self) -> Self {
+    pub fn run(mut self) -> Self {
         if let Petition::Commit(commit) = &self.ticket.petition {
             for voted in &commit.catalogs {
                 if let Some(group) = self.present.group(voted.group) {
@@ -98,39 +90,5 @@ impl VoteChecks {
         if cost > ticket.cost() {
             self.costs.insert(ticket.key, cost - ticket.cost());
         }
-    }
-}
-
-/// The threads. Each period as the leader has its own, which end when this is dropped.
-pub(crate) struct VoteCheckers {
-    due: Sender<VoteCheck>,
-    done: Receiver<VoteCheck>,
-}
-
-impl VoteCheckers {
-    /// `waker` is woken when a check is done.
-    pub(crate) fn start(waker: &Waker) -> io::Result<Self> {
-        let ((due, queue), (sender, done)) = (mpsc::channel::<VoteCheck>(), mpsc::channel());
-        let queue = Arc::new(Mutex::new(queue));
-        for _ in 0..thread::available_parallelism().map_or(1, |it| it.get().min(MAX_THREADS)) {
-            let (queue, sender, waker) = (queue.clone(), sender.clone(), waker.clone());
-            let next = move || queue.lock().ok()?.recv().ok();
-            thread::Builder::new().name("votes".into()).spawn(move || {
-                while next().is_some_and(|check| sender.send(check.run()).is_ok()) {
-                    waker.wake_by_ref();
-                }
-            })?;
-        }
-        Ok(Self { due, done })
-    }
-
-    pub(crate) fn send(&self, checks: Vec<VoteCheck>) {
-        for check in checks {
-            assert!(self.due.send(check).is_ok(), "no check ends its thread");
-        }
-    }
-
-    pub(crate) fn poll_done(&self) -> Option<VoteCheck> {
-        self.done.try_recv().ok()
     }
 }

@@ -1,7 +1,7 @@
 //! An admin's change that has reached only one server, when the manager is rolled back and later restored.
 
 use stonework_control::message::AdminRequest;
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 use stonework_map::{Limits, Proposal, Signed, Term, Volume};
 
 use crate::restores::is_recovering;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
-use stonework_manager::Provenance;
+use stonework_manager_core::Provenance;
 
 use crate::clones::roll_back;
 use crate::world::*;

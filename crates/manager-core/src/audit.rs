@@ -6,10 +6,9 @@
 //! depend on the module that writes them.
 
 use std::cell::{Cell, RefCell};
-use std::time::SystemTime;
-use std::{env, fs};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::PublicKey;
 
 /// The log target of the lines that record what admins did. A log must never drop them.
 pub const AUDIT_TARGET: &str = "stonework_manager::audit";
@@ -68,9 +67,15 @@ macro_rules! audit {
 }
 pub(crate) use audit;
 
+/// Records that this key has begun to read a back-up out of a running manager.
+pub fn log_backup(by: PublicKey) {
+    let _acting = act_as(by.to_string());
+    audit!(INFO, "began a back-up");
+}
+
 /// What a command has done to the database while no manager ran. It is kept there until the next one logs it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct UnloggedAct {
+pub struct UnloggedAct {
     what: String,
     by: String,
     /// Since 1970.
@@ -78,16 +83,12 @@ pub(crate) struct UnloggedAct {
 }
 
 impl UnloggedAct {
-    /// Such a command uses no admin's key, so it is put down to the user who runs it.
-    pub(crate) fn of_this_process(what: &str) -> Self {
-        let user = env::var("SUDO_USER").or_else(|_| env::var("USER"));
-        let host = fs::read_to_string("/proc/sys/kernel/hostname");
-        let (user, host) = (user.unwrap_or_default(), host.unwrap_or_default());
-        let uid = rustix::process::getuid().as_raw();
+    /// `at_seconds` counts from 1970.
+    pub fn new(what: String, by: String, at_seconds: u64) -> Self {
         Self {
-            what: what.into(),
-            by: format!("{user}@{} (uid {uid})", host.trim()),
-            at_seconds: (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs()),
+            what,
+            by,
+            at_seconds,
         }
     }
 

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::message::AdminRequest;
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 use stonework_volume::{Error, Reply, Request};
 
 use crate::world::*;

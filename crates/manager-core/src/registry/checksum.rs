@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use crate::database::{Change, DatabaseError, Row};
+use crate::rows::{Change, LoadError, Row};
 
 /// No table's tag begins this key.
 pub(super) const KEY: &[u8] = b"# checksum";
@@ -21,7 +21,7 @@ pub(super) struct Checksum {
 
 impl Checksum {
     /// Checks the rows of a database, of which a new one has none.
-    pub(super) fn verify(rows: &[Row]) -> Result<Self, DatabaseError> {
+    pub(super) fn verify(rows: &[Row]) -> Result<Self, LoadError> {
         let mut checksum = Self::default();
         let mut stored = None;
         for (key, value) in rows {
@@ -32,7 +32,7 @@ impl Checksum {
         }
 
         let is_intact = rows.is_empty() || stored == Some(&checksum.sum.to_le_bytes());
-        is_intact.then_some(checksum).ok_or(DatabaseError::Damaged)
+        is_intact.then_some(checksum).ok_or(LoadError::Damaged)
     }
 
     /// Adds the new checksum to the changes of one commit, if there are any.

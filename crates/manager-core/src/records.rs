@@ -54,7 +54,7 @@ const MAX_TURN_COST: usize = 16;
 
 /// All hosts together get so many volumes' petitions judged in a turn, and so many records are signed. The
 /// turn's changes then usually fit one transaction of etcd.
-pub(crate) const MAX_TURN_RECORDS: usize = 100;
+pub const MAX_TURN_RECORDS: usize = 100;
 
 const CHECKS_PER_TICK: usize = 1024;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{Role, SignedAttachment};
-use stonework_manager::{StewardCommand, StewardReport};
+use stonework_manager_core::{StewardCommand, StewardReport};
 use stonework_map::{Access, Incarnation, Petition, Volume, VolumeId};
 
 use crate::world::*;

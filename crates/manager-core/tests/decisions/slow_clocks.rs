@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use stonework_control::ServerState;
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 use stonework_map::Term;
 
 use crate::world::*;

@@ -9,15 +9,18 @@ use super::state::RetiredKey;
 use super::{Event, Principal, Registry, TokenEntry, next};
 
 impl Registry {
-    pub(crate) fn principal(&self, key: &PublicKey) -> Option<&Principal> {
+    /// Whose the key is.
+    pub fn principal(&self, key: &PublicKey) -> Option<&Principal> {
         self.principals.get(key)
     }
 
-    pub(crate) fn is_registered(&self, key: &PublicKey) -> bool {
+    /// Whether the key is anybody's.
+    pub fn is_registered(&self, key: &PublicKey) -> bool {
         self.principals.contains_key(key)
     }
 
-    pub(crate) fn is_admin(&self, key: &PublicKey) -> bool {
+    /// Whether the key is an admin's.
+    pub fn is_admin(&self, key: &PublicKey) -> bool {
         self.principals.get(key) == Some(&Principal::Admin)
     }
 

@@ -1,7 +1,7 @@
 //! Blank disks do not vouch for a group's record in a back-up.
 
 use stonework_control::message::AdminRequest;
-use stonework_manager::DatabaseCopy;
+use stonework_manager_core::DatabaseCopy;
 
 use crate::world::*;
 

@@ -4,8 +4,6 @@
 //! [`Steward`] is tasks on a [`Driver`], with no I/O, so that a simulator can run it. It decides nothing:
 //! it carries out [`StewardCommand`]s, and a close sends the manager petitions as any holder does.
 
-mod thread;
-
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -18,8 +16,6 @@ use stonework_map::{
 };
 use stonework_task::{Driver, PetitionId, Session, Task, first};
 use stonework_volume::{Resources, Tuning};
-
-pub(crate) use self::thread::StewardThread;
 
 /// What all the closes together may take.
 const MEMORY_BYTES: usize = 256 << 20;

@@ -6,10 +6,9 @@ use std::task::Waker;
 use std::time::Instant;
 
 use stonework_links::ServerLinks;
+use stonework_manager_core::{Steward, StewardCommand, StewardReport};
 use stonework_map::NodeKey;
 use stonework_task::Driver;
-
-use super::{Steward, StewardCommand, StewardReport};
 
 /// The manager's end. Dropping it ends the thread.
 pub(crate) struct StewardThread {

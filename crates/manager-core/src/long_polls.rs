@@ -13,7 +13,7 @@ use std::time::Instant;
 use stonework_control::message::Response;
 
 /// Whatever the driver needs to find a connection again. Never reused.
-pub(crate) type Link = u64;
+pub type Link = u64;
 
 /// `T` is what the manager must remember of a held request in order to respond to it later.
 pub(crate) struct LongPolls<T> {

@@ -1,0 +1,52 @@
+//! The manager's decisions, without I/O: it keeps volumes and nodes, places groups, replaces members,
+//! and signs the records.
+//!
+//! [`Manager`] is a state machine with time passed in. Start reading at `manager`, which lists its parts.
+//! The [`Steward`] talks to the servers for it. The crate `stonework-manager` drives both over the network
+//! and a database, and [`Simulated`] drives them for a simulator.
+
+mod audit;
+mod claims;
+mod confirmation;
+mod deletions;
+mod domains;
+mod heartbeats;
+mod liveness;
+mod logs;
+mod long_polls;
+mod manager;
+mod names;
+mod new_volumes;
+mod planner;
+mod probation;
+mod promises;
+mod quotas;
+mod records;
+mod recovery;
+mod registry;
+mod requests;
+mod rights;
+mod rota;
+mod rows;
+mod settings;
+mod simulated;
+mod small_disks;
+mod space;
+mod spreading;
+mod status;
+mod steward;
+mod upkeep;
+mod vote_checks;
+mod watchers;
+
+pub use audit::{AUDIT_TARGET, UnloggedAct, log_backup};
+pub use domains::is_same_domain;
+pub use long_polls::Link;
+pub use manager::{Manager, Outputs};
+pub use records::MAX_TURN_RECORDS;
+pub use registry::{Meta, Principal, Registry, State};
+pub use rows::{Change, LoadError, Row};
+pub use settings::{REVIEWS_PER_TICK, SHARDS_PER_SERVER, Settings};
+pub use simulated::{DatabaseCopy, Provenance, Simulated, SimulatedSettings};
+pub use steward::{Steward, StewardCommand, StewardReport};
+pub use vote_checks::VoteCheck;
