@@ -23,6 +23,7 @@ struct State {
     is_in_doubt: bool,
     attempts: u64,
     is_patient: bool,
+    gate: Option<Box<dyn Fn() -> bool>>,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
     is_suspended: bool,
@@ -62,6 +63,18 @@ impl Progress {
 
     pub(crate) fn is_patient(&self) -> bool {
         self.0.borrow().is_patient
+    }
+
+    /// Has a sharer ask `may_store` right before it first sends each of the request's entries, also after a close.
+    /// It must say whether the request's client is still there, and must not use this value or the volume.
+    /// A no fails the request with [`Error::ClientGone`]. A holder never asks.
+    pub fn set_gate(&self, may_store: impl Fn() -> bool + 'static) {
+        self.0.borrow_mut().gate = Some(Box::new(may_store));
+    }
+
+    pub(crate) fn pass_gate(&self) -> Result<(), Error> {
+        let is_open = self.0.borrow().gate.as_ref().is_none_or(|gate| gate());
+        is_open.then_some(()).ok_or(Error::ClientGone)
     }
 
     /// Whether further bytes may have taken effect, so that the request must not be tried again.

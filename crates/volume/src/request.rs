@@ -195,4 +195,15 @@ pub enum Error {
     /// Nothing was done.
     #[error("a faulty host has left these blocks without valid data; overwrite or trim them")]
     Invalid,
+    /// The request's [gate](crate::Progress::set_gate) has refused. Each block of the write has taken effect or
+    /// never will.
+    #[error("the client that asked for the write has gone")]
+    ClientGone,
+    /// Each block of a shared write has taken effect or never will, and nobody can tell which. A copy of the write
+    /// could undo a later one, so whoever would send one must not hear of this error.
+    #[error(
+        "other sharers have overwritten part of this write, and it is no longer known whether the \
+         rest took effect; read the range before you write it again"
+    )]
+    InDoubt,
 }

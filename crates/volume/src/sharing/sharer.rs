@@ -332,6 +332,7 @@ impl Sharer {
             return Err(Error::Fenced);
         };
 
+        progress.pass_gate()?;
         mutant!(settles_from_second_round => let _unsettled = Some(Unsettled::new(self)));
         let (pieces, rest) = cut(log, &change);
         self.counters.borrow_mut().shared_entries += pieces.len() as u64;
