@@ -16,10 +16,10 @@ pub use response::{Refusal, Reply, Response};
 pub use shared::{Ask, Author, Named, Replica, Sectors, Tag};
 
 /// Names the protocol and its [`VERSION`] in the handshake, so that another release is refused by name.
-pub const PROTOCOL_NAME: &str = "stonework-data/10";
+pub const PROTOCOL_NAME: &str = "stonework-data/11";
 
 /// The format of the frames.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 
 /// The longest frame, which an `Amend` with all its certificates may need.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
