@@ -26,7 +26,8 @@ const START_DELAY: Duration = Duration::from_secs(1);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Summary {
     Machine(MachineUsage),
-    Worker(Box<Stats>),
+    /// A worker's index, and what its clients saw.
+    Worker(usize, Box<Stats>),
 }
 
 /// The password keeps out other programs, and participants that follow another plan or other steps.
@@ -100,7 +101,7 @@ impl Barrier {
         } else {
             START_DELAY * 3
         }) {
-            awaited -= usize::from(matches!(summary, Summary::Worker(_)));
+            awaited -= usize::from(matches!(summary, Summary::Worker(..)));
             summaries.push(summary);
         }
         summaries

@@ -16,6 +16,7 @@ mod populate;
 mod report;
 mod run;
 mod sparse;
+mod spending;
 mod stats;
 mod steps;
 mod usage;

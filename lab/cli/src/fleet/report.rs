@@ -1,6 +1,7 @@
 //! The report of a run, which sums the summaries of all its machines and workers. `fleet plot`
 //! reads it back as JSON.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fleet::barrier::Summary;
 use crate::fleet::plan::Plan;
+use crate::fleet::spending::MachineReport;
 use crate::fleet::stats::{Percentiles, Second, Stats};
 use crate::fleet::usage::{MachineUsage, Usage};
 use crate::fleet::worker::Load;
@@ -96,6 +98,8 @@ pub(crate) struct Report {
     pub checks: Checks,
     pub steps: Vec<StepReport>,
     pub seconds: Vec<Traffic>,
+    #[serde(default)]
+    pub machines: Vec<MachineReport>,
 }
 
 fn round(value: f64) -> f64 {
@@ -184,12 +188,17 @@ impl Report {
             ..Stats::default()
         };
         let mut machines = Vec::new();
+        let mut by_machine = BTreeMap::<_, Stats>::new();
         let mut workers_missing = plan.worker_count();
         for summary in summaries {
             match summary {
                 Summary::Machine(readings) => machines.push(readings),
-                Summary::Worker(part) => {
-                    (_, workers_missing) = (stats.add(*part), workers_missing - 1)
+                Summary::Worker(worker, mut part) => {
+                    stats.history.append(&mut part.history);
+                    stats.add((*part).clone());
+                    let machine = 1 + plan.server_hosts() + worker / plan.workers;
+                    by_machine.entry(machine).or_default().add(*part);
+                    workers_missing -= 1;
                 }
             }
         }
@@ -219,6 +228,13 @@ impl Report {
             seconds: (0..samples.len())
                 .map(|second| Traffic::new(&stats, samples, &(second..second + 1)))
                 .collect(),
+            machines: Vec::from_iter(machines.iter().map(|usage| {
+                let steps = load
+                    .steps
+                    .iter()
+                    .map(|(first, it)| first..first + it.seconds);
+                MachineReport::new(usage, by_machine.get(&usage.machine), steps)
+            })),
             checks: Checks {
                 workers_missing,
                 nodes_died: machines.iter().map(|machine| machine.died).sum(),

@@ -8,6 +8,8 @@ use std::fs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::fleet::spending::Counters;
+
 /// The unit of the times in `/proc`.
 const TICKS_PER_SECOND: f64 = 100.0;
 const PAGE_BYTES: u64 = 4096;
@@ -26,6 +28,7 @@ pub(crate) struct Usage {
     pub descriptors: u64,
     /// The TCP segments that the machine sent.
     pub packets: u64,
+    pub counters: Counters,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,8 +41,7 @@ pub(crate) struct MachineUsage {
 }
 
 pub(crate) struct UsageSampler {
-    /// The machine's idle ticks, and all of its ticks.
-    machine_ticks: (u64, u64),
+    counters: Counters,
     packets: u64,
     process_ticks: BTreeMap<u32, u64>,
 }
@@ -48,11 +50,6 @@ fn numbers(text: &str) -> Vec<u64> {
     text.split_whitespace()
         .map(|word| word.parse().unwrap_or(0))
         .collect()
-}
-
-fn machine_ticks() -> Option<(u64, u64)> {
-    let fields = numbers(fs::read_to_string("/proc/stat").ok()?.lines().next()?);
-    Some((fields.get(4)? + fields.get(5)?, fields.iter().take(9).sum()))
 }
 
 fn packets_sent() -> Option<u64> {
@@ -89,7 +86,7 @@ fn process_figures(pid: u32) -> Option<(u64, u64, u64)> {
 impl UsageSampler {
     pub fn new(pids: &[u32]) -> Self {
         let mut sampler = Self {
-            machine_ticks: (0, 0),
+            counters: Counters::default(),
             packets: 0,
             process_ticks: BTreeMap::new(),
         };
@@ -99,15 +96,13 @@ impl UsageSampler {
 
     /// Returns what has been used since the last call, which is meant to be a second ago.
     pub fn read(&mut self, pids: &[u32]) -> Usage {
-        let (idle, all) = machine_ticks().unwrap_or_default();
-        let (idle_before, all_before) = std::mem::replace(&mut self.machine_ticks, (idle, all));
-        let busy = 1.0
-            - idle.saturating_sub(idle_before) as f64
-                / all.saturating_sub(all_before).max(1) as f64;
+        let now = Counters::now();
+        let counters = now.since(std::mem::replace(&mut self.counters, now));
         let sent = packets_sent().unwrap_or_default();
         let packets = sent.saturating_sub(std::mem::replace(&mut self.packets, sent));
         let mut reading = Usage {
-            busy,
+            busy: counters.busy_share(),
+            counters,
             packets,
             ..Usage::default()
         };

@@ -573,5 +573,5 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
     }
     let stats = std::mem::take(&mut state.stats);
     drop(state);
-    participant.submit(&Summary::Worker(Box::new(stats)))
+    participant.submit(&Summary::Worker(index, Box::new(stats)))
 }
