@@ -29,7 +29,6 @@ const FLUSH: Request = Request {
 /// The mix's skew over volumes and over pages, as in YCSB.
 pub(crate) const ZIPF_EXPONENT: f64 = 0.99;
 pub(crate) const FLUSH_SHARE: f64 = 0.02;
-const WRITE_SHARE: f64 = 0.75;
 /// The mix's aligned sizes in KiB, each with its share in thousandths. The other 60 thousandths are
 /// of 512 B to 7.5 KiB, and start at any sector.
 const SIZES: [(u32, u32); 8] = [
@@ -41,6 +40,17 @@ const SIZES: [(u32, u32); 8] = [
     (128, 6),
     (256, 3),
     (1024, 1),
+];
+/// The sizes of a provider's load, in the same form. Their mean is 32 KiB, as on a real virtual disk.
+const PROVIDER_SIZES: [(u32, u32); 8] = [
+    (4, 390),
+    (8, 120),
+    (16, 110),
+    (32, 90),
+    (64, 180),
+    (128, 30),
+    (256, 15),
+    (1024, 5),
 ];
 /// Old installers start the first partition at sector 63, which puts each of a guest's pages across
 /// two blocks.
@@ -95,6 +105,9 @@ pub enum Pattern {
     Bursty,
     /// The mix, from guests whose partitions are not aligned to 4 KiB
     Unaligned,
+    /// A provider's host: requests of 32 KiB on average, three writes to two reads, a third of them
+    /// to one volume, and volumes that burst to five to ten times their mean
+    Provider,
     /// Reads of one size, uniformly at random
     Randread,
     /// Writes of one size, uniformly at random
@@ -110,7 +123,27 @@ pub enum Pattern {
 impl Pattern {
     /// Whether this is the mix or a variant of it.
     pub(crate) fn is_mix(self) -> bool {
-        matches!(self, Self::Mix | Self::Bursty | Self::Unaligned)
+        matches!(
+            self,
+            Self::Mix | Self::Bursty | Self::Unaligned | Self::Provider
+        )
+    }
+
+    /// The share of the reads and writes that are writes.
+    pub fn write_share(self) -> f64 {
+        match self {
+            Self::Mix | Self::Bursty | Self::Unaligned => 0.75,
+            Self::Provider => 0.6,
+            Self::Randread | Self::Read => 0.0,
+            Self::Randwrite | Self::Write | Self::Overwrite => 1.0,
+        }
+    }
+
+    fn sizes(self) -> [(u32, u32); 8] {
+        match self {
+            Self::Provider => PROVIDER_SIZES,
+            _ => SIZES,
+        }
     }
 }
 
@@ -168,10 +201,11 @@ impl Workload {
     fn benchmark(&mut self, pattern: Pattern, size_bytes: u32, random: &mut impl Rng) -> Request {
         let command = match pattern {
             mix if mix.is_mix() && random.random_bool(FLUSH_SHARE) => return FLUSH,
-            mix if mix.is_mix() && random.random_bool(WRITE_SHARE) => Command::Write,
+            mix if mix.is_mix() && random.random_bool(mix.write_share()) => Command::Write,
             Pattern::Mix
             | Pattern::Bursty
             | Pattern::Unaligned
+            | Pattern::Provider
             | Pattern::Randread
             | Pattern::Read => Command::Read,
             Pattern::Randwrite | Pattern::Write | Pattern::Overwrite => Command::Write,
@@ -180,7 +214,7 @@ impl Workload {
         let pages = self.export.size_bytes / PAGE_BYTES;
         let size = u64::from(size_bytes);
         let (offset, length) = match pattern {
-            Pattern::Mix | Pattern::Bursty | Pattern::Unaligned => {
+            Pattern::Mix | Pattern::Bursty | Pattern::Unaligned | Pattern::Provider => {
                 let page =
                     (random.sample(self.hot_pages) as u128 * SCATTER % u128::from(pages)) as u64;
                 let shift = if pattern == Pattern::Unaligned {
@@ -188,11 +222,13 @@ impl Workload {
                 } else {
                     0
                 };
-                self.range_of_mixed_size(page * PAGE_BYTES + shift, random)
+                self.range_of_mixed_size(pattern, page * PAGE_BYTES + shift, random)
             }
-            Pattern::Overwrite => {
-                self.range_of_mixed_size(random.random_range(0..pages) * PAGE_BYTES, random)
-            }
+            Pattern::Overwrite => self.range_of_mixed_size(
+                pattern,
+                random.random_range(0..pages) * PAGE_BYTES,
+                random,
+            ),
             Pattern::Randread | Pattern::Randwrite => (
                 random.random_range(0..self.export.size_bytes / size) * size,
                 size_bytes,
@@ -215,11 +251,16 @@ impl Workload {
         }
     }
 
-    /// Returns an offset at or near `start`, and a length from [`SIZES`].
-    fn range_of_mixed_size(&self, start: u64, random: &mut impl Rng) -> (u64, u32) {
+    /// Returns an offset at or near `start`, and one of the pattern's lengths.
+    fn range_of_mixed_size(
+        &self,
+        pattern: Pattern,
+        start: u64,
+        random: &mut impl Rng,
+    ) -> (u64, u32) {
         let draw = random.random_range(0..1000);
         let mut sum = 0;
-        let aligned = SIZES.iter().find(|(_, permille)| {
+        let aligned = pattern.sizes().into_iter().find(|(_, permille)| {
             sum += permille;
             draw < sum
         });
@@ -336,23 +377,37 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_unaligned_guest_writes_its_pages_across_blocks() {
-        let mut random = SmallRng::seed_from_u64(1);
+    fn workload(pattern: Pattern) -> Workload {
         let export = Export {
             size_bytes: 1 << 30,
             minimum_bytes: 512,
             preferred_bytes: 4096,
             can_zero: true,
         };
-        let mut requests = Workload::new(
-            Profile::Benchmark {
-                pattern: Pattern::Unaligned,
-                size_bytes: 0,
-            },
-            export,
-            0..1 << 30,
-        );
+        let profile = Profile::Benchmark {
+            pattern,
+            size_bytes: 0,
+        };
+        Workload::new(profile, export, 0..1 << 30)
+    }
+
+    #[test]
+    fn a_providers_requests_have_a_mean_of_32_kib() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut requests = workload(Pattern::Provider);
+        let requests = (0..100_000).map(|_| requests.next(&mut random));
+        let ios = Vec::from_iter(requests.filter(|it| it.command != Command::Flush));
+
+        let bytes: u64 = ios.iter().map(|it| u64::from(it.length)).sum();
+        assert!((31 << 10..33 << 10).contains(&(bytes / ios.len() as u64)));
+        let writes = ios.iter().filter(|it| it.command == Command::Write);
+        assert!((59..=60).contains(&(100 * writes.count() / ios.len())));
+    }
+
+    #[test]
+    fn an_unaligned_guest_writes_its_pages_across_blocks() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut requests = workload(Pattern::Unaligned);
         let is_aligned =
             |request: &Request| request.length >= 8192 && request.offset.is_multiple_of(PAGE_BYTES);
         assert_eq!(

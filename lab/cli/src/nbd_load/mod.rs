@@ -5,7 +5,7 @@
 //! searches for the highest rate that keeps within the bounds on latency.
 
 pub(crate) mod dev;
-mod trace;
+pub(crate) mod trace;
 
 use std::path::PathBuf;
 use std::time::Duration;

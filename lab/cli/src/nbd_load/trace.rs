@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use stonework_lab_harness::nbd::{Command, Request};
+use stonework_lab_harness::nbd::{Command, Export, Request};
 
 const SECTOR_BYTES: u32 = 512;
 const MAX_REQUEST_BYTES: u32 = 32 << 20;
 
 /// Reads a trace, whose first line is a heading.
-pub(super) fn load(path: &Path) -> Result<Vec<Request>> {
+pub(crate) fn load(path: &Path) -> Result<Vec<Request>> {
     let name = path.display();
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
     let request = |(number, line)| {
@@ -33,6 +33,20 @@ pub(super) fn end_bytes(requests: &[Request]) -> u64 {
     requests.iter().map(end).max().unwrap_or(0)
 }
 
+/// Wraps a request round a volume that is smaller than the traced disk. The request keeps its place
+/// within a page, unless the volume takes only whole blocks, and then it covers those that it touches.
+pub(crate) fn fold(request: Request, export: Export) -> Request {
+    let unit = u64::from(export.minimum_bytes);
+    let start = request.offset % export.size_bytes;
+    let end = (start + u64::from(request.length)).next_multiple_of(unit);
+    let offset = start - start % unit;
+    Request {
+        offset,
+        length: (end.min(export.size_bytes) - offset) as u32,
+        ..request
+    }
+}
+
 fn parse(line: &str) -> Option<Request> {
     let mut fields = line.split(',').skip(2);
     let command = match fields.next()? {
@@ -54,6 +68,24 @@ fn parse(line: &str) -> Option<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folded_request_lies_within_the_volume_and_on_its_blocks() {
+        let folded = |line, minimum_bytes| {
+            let export = Export {
+                size_bytes: 1 << 20,
+                minimum_bytes,
+                preferred_bytes: 4096,
+                can_zero: true,
+            };
+            let request = fold(parse(line).unwrap(), export);
+            (request.offset, request.length)
+        };
+
+        assert_eq!(folded("1,1,2a,4096,2111", 512), (63 * 512, 4096));
+        assert_eq!(folded("1,1,2a,4096,2111", 4096), (56 * 512, 8192));
+        assert_eq!(folded("1,1,28,4096,2047", 512), (2047 * 512, 512));
+    }
 
     #[test]
     fn a_line_is_a_read_or_a_write_of_whole_sectors() {

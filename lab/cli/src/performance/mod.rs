@@ -15,6 +15,7 @@ mod rows;
 mod subject;
 mod supervise;
 mod table;
+mod threads;
 
 use std::path::PathBuf;
 

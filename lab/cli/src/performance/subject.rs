@@ -182,11 +182,11 @@ impl Peer {
             let settings = [("PEER_VOLUME_MIB", like.data_mib.into())];
             fs::write(
                 &uri_file,
-                start_peer(self.name(), &directory, [4, 2], &settings)?,
+                start_peer(peer_script(), self.name(), &directory, [4, 2], &settings)?,
             )?;
         }
         let uris = [fs::read_to_string(uri_file)?];
-        let pids = peer_pids(&directory)?;
+        let pids = peer_pids(peer_script(), &directory)?;
         let mut generator = connect(&uris, pids, like.connections, GENERATOR_THREADS)?;
         if is_new {
             // Twice, so that what is measured is not its first overwrite.
@@ -210,13 +210,13 @@ impl Peer {
 /// Starts a peer with so many data and parity disks, and returns the URIs of its volumes, one on
 /// each line.
 pub(crate) fn start_peer(
+    mut script: Command,
     kind: &str,
     directory: &Path,
     code: [usize; 2],
     settings: &[(&str, u64)],
 ) -> Result<String> {
     let ports = Ports::reserve()?;
-    let mut script = peer_script();
     script
         .args(["up", kind])
         .arg(directory)
@@ -231,13 +231,13 @@ pub(crate) fn start_peer(
     )
 }
 
-pub(crate) fn peer_pids(directory: &Path) -> Result<Vec<u32>> {
-    let pids = output_of(peer_script().arg("pids").arg(directory))?;
+pub(crate) fn peer_pids(mut script: Command, directory: &Path) -> Result<Vec<u32>> {
+    let pids = output_of(script.arg("pids").arg(directory))?;
     Ok(pids.lines().map(str::parse).collect::<Result<_, _>>()?)
 }
 
 /// The script is part of this program, so that the program works wherever it is copied to.
-fn peer_script() -> Command {
+pub(crate) fn peer_script() -> Command {
     let mut command = Command::new("bash");
     command.args(["-c", include_str!("../../../peers/peer"), "peer"]);
     command
@@ -249,12 +249,16 @@ pub(crate) fn connect(
     connections: u32,
     threads: u32,
 ) -> Result<Generator> {
-    ensure!(!uris.is_empty(), "there is no volume");
     let options = Options {
         connections: connections.try_into()?,
         threads: threads.try_into()?,
         ..Options::default()
     };
+    connect_with(uris, pids, options)
+}
+
+pub(crate) fn connect_with(uris: &[String], pids: Vec<u32>, options: Options) -> Result<Generator> {
+    ensure!(!uris.is_empty(), "there is no volume");
     let uris: Result<Vec<Uri>> = uris
         .iter()
         .map(|uri| uri.parse().map_err(|error| anyhow!("{error}")))

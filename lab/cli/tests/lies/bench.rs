@@ -75,6 +75,32 @@ fn the_benchmark_times_guests_beside_a_staller_a_death_loud_volumes_and_takeover
 }
 
 #[test]
+fn the_benchmark_puts_a_providers_load_and_a_trace_on_large_volumes_and_on_the_floor() {
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    let lines = "version,time,op,size,lbn\n1,1,2a,4096,63\n1,2,2a,65536,9000063\n1,3,28,8192,63\n";
+    std::fs::write(&trace, lines).unwrap();
+    let options = format!(
+        "--subject stonework,nbdkit --volumes 2 --data 64M --fill 20 --age 0 --duration 0.5 --rate 400 \
+         --provider-rate 400 --samples 100 --rows main,provider,one-volume --trace {}",
+        trace.path().display()
+    );
+    let (table, results) = bench(&options);
+
+    for line in [
+        "main I/Os/s",
+        "provider I/Os/s",
+        "32K writes MB/s",
+        "trace I/Os/s",
+    ] {
+        let line = table.lines().find(|it| it.contains(line));
+        assert!(line.is_some_and(|it| !it.contains("| - |")), "{table}");
+    }
+    assert_eq!(results["trace"]["write"]["count"], 2);
+    assert_eq!(results["trace"]["read"]["count"], 1);
+    assert!(results["main-threads"]["running"]["worker"].as_f64() > Some(0.0));
+}
+
+#[test]
 fn overwriting_a_nearly_full_cluster_flat_out_never_fails_and_keeps_within_its_capacity() {
     overwrite_a_nearly_full_cluster("1G");
 }

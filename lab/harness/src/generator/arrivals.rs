@@ -4,6 +4,8 @@
 //! the latency. So the mix arrives in bursts, and all of its guests are busier now and then.
 //! Changing a number here makes new results incomparable with old ones.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
@@ -19,6 +21,39 @@ const SURGE_NS: u64 = SURGE_PERIOD_NS / 10;
 /// A bursty guest is busy for one part in this many of the time, and idle for the rest.
 const BUSY_ONE_IN: f64 = 10.0;
 const MEAN_BUSY_NS: f64 = 200e6;
+/// A provider's guest spends this share of its time in peaks, at some multiple of its mean rate.
+const PEAK_SHARE: f64 = 0.08;
+const PEAK_FACTORS: Range<f64> = 5.0..10.0;
+const MEAN_PEAK_NS: f64 = 300e6;
+
+/// A time in which a provider's guest has one rate.
+#[derive(Clone, Copy)]
+struct Spell {
+    /// The rate, as a multiple of the guest's mean.
+    factor: f64,
+    ends_ns: f64,
+}
+
+impl Spell {
+    fn draw(is_peak: bool, begins_ns: f64, random: &mut SmallRng) -> Self {
+        let (factor, mean_ns) = if is_peak {
+            (random.random_range(PEAK_FACTORS), MEAN_PEAK_NS)
+        } else {
+            let in_peaks = PEAK_SHARE * PEAK_FACTORS.start.midpoint(PEAK_FACTORS.end);
+            let calm_share = 1.0 - PEAK_SHARE;
+            (
+                (1.0 - in_peaks) / calm_share,
+                MEAN_PEAK_NS * calm_share / PEAK_SHARE,
+            )
+        };
+        let ends_ns = begins_ns + mean_ns * random.sample::<f64, _>(Exp1);
+        Self { factor, ends_ns }
+    }
+
+    fn next(self, random: &mut SmallRng) -> Self {
+        Self::draw(self.factor < 1.0, self.ends_ns, random)
+    }
+}
 
 /// The times at which an open loop means to send, whatever the server does. Flushes come on top of
 /// the rate.
@@ -27,6 +62,8 @@ pub(crate) struct Arrivals {
     mean_gap_ns: f64,
     /// When the next request would be due if there were no surges.
     even_ns: f64,
+    /// Only a provider's guest has spells.
+    spell: Option<Spell>,
 }
 
 impl Arrivals {
@@ -40,6 +77,8 @@ impl Arrivals {
             pattern,
             mean_gap_ns: 1e9 * ios_at_once / rate,
             even_ns: 0.0,
+            spell: (pattern == Pattern::Provider)
+                .then(|| Spell::draw(random.random_bool(PEAK_SHARE), 0.0, random)),
         };
 
         // Guests that all began busy would make one common burst.
@@ -77,7 +116,15 @@ impl Arrivals {
     }
 
     fn wait(&mut self, random: &mut SmallRng) {
-        let gap_ns = self.mean_gap_ns * random.sample::<f64, _>(Exp1);
+        let mut gap_ns = self.mean_gap_ns * random.sample::<f64, _>(Exp1);
+        if let Some(spell) = &mut self.spell {
+            while self.even_ns + gap_ns / spell.factor > spell.ends_ns {
+                gap_ns -= (spell.ends_ns - self.even_ns) * spell.factor;
+                self.even_ns = spell.ends_ns;
+                *spell = spell.next(random);
+            }
+            gap_ns /= spell.factor;
+        }
         if self.pattern != Pattern::Bursty {
             self.even_ns += gap_ns;
             return;
@@ -144,21 +191,34 @@ mod tests {
             < SURGE_NS));
     }
 
-    #[test]
-    fn a_bursty_guest_has_the_stated_rate_and_is_mostly_idle() {
+    /// The requests in each tenth of a second of 2,000 seconds, in ascending order.
+    fn tenths_of_seconds(pattern: Pattern, rate: f64) -> Vec<u32> {
         let mut random = SmallRng::seed_from_u64(1);
-        let mut arrivals = Arrivals::new(Pattern::Bursty, 200.0, &mut random);
-        let mut per_tenth_of_a_second = vec![0; 20_000];
-        while let Some(count) =
-            per_tenth_of_a_second.get_mut((arrivals.due_ns() / 100_000_000) as usize)
-        {
+        let mut arrivals = Arrivals::new(pattern, rate, &mut random);
+        let mut counts = vec![0; 20_000];
+        while let Some(count) = counts.get_mut((arrivals.due_ns() / 100_000_000) as usize) {
             *count += 1;
             arrivals.advance(&mut random);
         }
+        counts.sort_unstable();
+        counts
+    }
 
-        assert!((360_000..450_000).contains(&per_tenth_of_a_second.iter().sum::<u32>()));
-        per_tenth_of_a_second.sort_unstable();
-        assert_eq!(per_tenth_of_a_second[16_000], 0);
-        assert!(per_tenth_of_a_second[19_000] > 7 * 20);
+    #[test]
+    fn a_bursty_guest_has_the_stated_rate_and_is_mostly_idle() {
+        let counts = tenths_of_seconds(Pattern::Bursty, 200.0);
+
+        assert!((360_000..450_000).contains(&counts.iter().sum::<u32>()));
+        assert_eq!(counts[16_000], 0);
+        assert!(counts[19_000] > 7 * 20);
+    }
+
+    #[test]
+    fn a_providers_guest_has_the_stated_rate_and_peaks_of_five_to_ten_times_it() {
+        let counts = tenths_of_seconds(Pattern::Provider, 1000.0);
+
+        assert!((1_850_000..2_250_000).contains(&counts.iter().sum::<u32>()));
+        assert!((30..60).contains(&counts[10_000]));
+        assert!((500..1000).contains(&counts[19_400]));
     }
 }

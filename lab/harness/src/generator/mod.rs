@@ -25,6 +25,8 @@ use crate::workload::ZIPF_EXPONENT;
 use crate::{Checker, MIB, Pattern, Tolerance};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The hottest volume makes at least this share of a provider's requests.
+const PROVIDER_HOTTEST_SHARE: f64 = 1.0 / 3.0;
 
 /// How a [`Generator`] connects to its volumes.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,11 @@ impl Generator {
             .collect();
         let skew = |rank: usize| (rank as f64 + 1.0).powf(-ZIPF_EXPONENT);
         let skew_sum: f64 = (0..uris.len()).map(skew).sum();
+        let hottest_share = PROVIDER_HOTTEST_SHARE.max(1.0 / skew_sum);
+        let provider_share = |rank| match rank {
+            0 => hottest_share,
+            _ => (1.0 - hottest_share) * skew(rank) / (skew_sum - 1.0),
+        };
 
         for (rank, uri) in uris.iter().enumerate() {
             ensure!(
@@ -121,6 +128,7 @@ impl Generator {
                     checker: checker.clone(),
                     share: boundary(index)..boundary(index + 1),
                     skewed_weight: skew(rank) / skew_sum / per_volume as f64,
+                    provider_weight: provider_share(rank) / per_volume as f64,
                     even_weight: 1.0 / total as f64,
                 });
             }
@@ -153,6 +161,24 @@ impl Generator {
         for worker in &mut self.workers {
             worker.counts_write_errors = true;
         }
+    }
+
+    /// Starts the choice of requests anew, so that the next step is the same for every server,
+    /// whatever the steps before have drawn.
+    pub fn reseed(&mut self, seed: u64) {
+        for (worker, seed) in self.workers.iter_mut().zip(seed << 16..) {
+            worker.reseed(seed);
+        }
+    }
+
+    /// Returns what the first volume offers.
+    pub fn first_export(&self) -> Export {
+        self.workers[0].first_export()
+    }
+
+    /// Returns the processes whose CPU time is charged.
+    pub fn charged(&self) -> &[u32] {
+        &self.pids
     }
 
     /// Charges these processes from now on.

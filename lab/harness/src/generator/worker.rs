@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::nbd::{Client, Command, Request, Uri};
+use crate::nbd::{Client, Command, Export, Request, Uri};
 use anyhow::{Context, Result, anyhow, ensure};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -76,9 +76,10 @@ pub(crate) struct Connection {
     pub checker: Arc<Checker>,
     /// The connection's part of the volume, for sequential patterns.
     pub share: std::ops::Range<u64>,
-    /// The connection's part of an open loop: the first for the mix, and the second for other
+    /// The connection's part of an open loop: for the mix, for a provider's load, and for other
     /// patterns. Each adds up to 1 over all connections.
     pub skewed_weight: f64,
+    pub provider_weight: f64,
     pub even_weight: f64,
 }
 
@@ -176,6 +177,14 @@ impl Worker {
         })
     }
 
+    pub(crate) fn reseed(&mut self, seed: u64) {
+        self.random = SmallRng::seed_from_u64(seed);
+    }
+
+    pub(crate) fn first_export(&self) -> Export {
+        self.connections[0].client.export()
+    }
+
     /// Runs a step from `start_ns`, and waits for every reply.
     pub(crate) fn run(&mut self, step: Step, start_ns: u64) -> Result<StepStats> {
         // SAFETY: this only shortens the slack of the calling thread's timers, which would count as
@@ -247,18 +256,16 @@ impl Worker {
         span_ns: std::ops::Range<u64>,
         stats: &mut StepStats,
     ) -> Result<()> {
-        let weight = |c: &Connection| {
-            if pattern.is_mix() {
-                c.skewed_weight
-            } else {
-                c.even_weight
-            }
+        let weight = |connection: &Connection| match pattern {
+            Pattern::Provider => connection.provider_weight,
+            mix if mix.is_mix() => connection.skewed_weight,
+            _ => connection.even_weight,
         };
         let weights: Vec<_> = self.connections.iter().map(weight).collect();
 
         // Bursty guests each have their own arrivals. All others share one stream, which is dealt
         // out by weight.
-        let is_each_by_itself = pattern == Pattern::Bursty;
+        let is_each_by_itself = matches!(pattern, Pattern::Bursty | Pattern::Provider);
         let shares = if is_each_by_itself {
             weights.clone()
         } else {

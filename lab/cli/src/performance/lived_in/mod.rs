@@ -8,6 +8,7 @@
 //!
 //! Invariant: every answer is checked, and a wrong one voids all figures of its subject.
 
+mod loads;
 mod summary;
 mod tails;
 mod trial;
@@ -29,12 +30,16 @@ use stonework_map::Code;
 use toml::Table;
 
 pub(crate) use self::summary::table;
+use crate::nbd_load::trace;
 use crate::performance::machine;
 use crate::performance::subject::{self, KIB, MIB, Shape};
 
 /// What `--fill` allows each server for a block's proofs and index, beside its share of the data.
 const METADATA_BYTES: u64 = 128;
-const VOLUMES: u32 = 16;
+/// Fewer volumes get more connections each, so that as many requests are in flight.
+const CONNECTIONS: u32 = 16;
+/// A p99.9 rests on 50 requests if it has this many.
+const TAIL_SAMPLES: u64 = 50_000;
 /// The most data of the `cached` subject, which the default cache holds with room to spare.
 const MAX_CACHED_MIB: u32 = 2048;
 
@@ -51,7 +56,7 @@ pub struct Arguments {
     subject: Vec<Subject>,
     /// Measure these volumes of a running system instead, and OVERWRITE them. Its caches and
     /// capacity are yours to set
-    #[arg(long, num_args = 1.., conflicts_with_all = ["subject", "fill", "data", "cache_ratio", "set", "binary"])]
+    #[arg(long, num_args = 1.., conflicts_with_all = ["subject", "fill", "data", "volumes", "peer", "cache_ratio", "set", "binary"])]
     uris: Vec<String>,
     /// Stored data as a percentage of `capacity_bytes`. Each gets a cluster of its own
     #[arg(long, value_delimiter = ',', default_value = "85", value_parser = clap::value_parser!(u8).range(1..=100))]
@@ -65,7 +70,10 @@ pub struct Arguments {
     /// The volumes' block size
     #[arg(long, default_value = "4K")]
     block_size: Size,
-    /// The size of the 16 volumes together
+    /// How many volumes there are
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    volumes: u32,
+    /// The size of the volumes together
     #[arg(long, default_value = "8G")]
     data: Size,
     /// How many times larger a server's fragments are than its cache
@@ -86,6 +94,23 @@ pub struct Arguments {
     /// The main load's I/Os a second
     #[arg(long, default_value_t = 6000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// The I/Os a second of a provider's load
+    #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u32).range(1..))]
+    provider_rate: u32,
+    /// The rows `main` and `provider` last until about this many reads have ended, and at least for
+    /// --duration
+    #[arg(long, default_value_t = TAIL_SAMPLES)]
+    samples: u64,
+    /// Chooses the requests and their times; the data is new in every run
+    #[arg(long, default_value_t = 1)]
+    seed: u32,
+    /// Also replay this trace on the first volume, wrapped round its size. It is in CloudPhysics' CSV:
+    /// version, time, SCSI operation, bytes, sector
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// The script of the subject `peer`, which takes the commands and the settings of lab/peers/peer
+    #[arg(long, value_name = "SCRIPT", required_if_eq("subject", "peer"))]
+    peer: Option<PathBuf>,
     /// A line of TOML for each server's configuration, such as 'limits.threads = 2'. It may be
     /// repeated
     #[arg(long, value_name = "TOML")]
@@ -116,6 +141,10 @@ enum Subject {
     CephRep,
     /// Ceph with an erasure pool, and the same cache
     CephEc,
+    /// nbdkit on one cached file for each volume, which syncs every write: the floor
+    Nbdkit,
+    /// Any other store, which the script --peer starts
+    Peer,
     /// The volumes of --uris
     #[value(skip)]
     Given,
@@ -145,6 +174,10 @@ enum Row {
     Start,
     /// The main load at --rate, while one server stutters
     Mix,
+    /// The main load at --rate, beside a server that keeps stopping. Only if it is named
+    Main,
+    /// A provider's load at --provider-rate, beside that server too. Only if it is named
+    Provider,
     /// Reads with and without a server that keeps stopping, and the bare disk's. Only if it is named
     Staller,
     /// The longest waits in takeovers, and when a server dies. Only if it is named
@@ -157,6 +190,8 @@ enum Row {
     Rebuild,
     /// One volume alone, at QEMU's depth of 16. It is measured only if it is named
     OneGuest,
+    /// One volume alone, at a depth of 64. It is measured only if it is named
+    OneVolume,
     /// 1 MiB sequential writes
     #[value(name = "write-1m")]
     Write1m,
@@ -200,6 +235,8 @@ impl Column {
             Subject::Cached => "CACHED".into(),
             Subject::CephRep => "ceph-rep".into(),
             Subject::CephEc => "ceph-ec".into(),
+            Subject::Nbdkit => "nbdkit".into(),
+            Subject::Peer => "peer".into(),
             Subject::Given => "given".into(),
         }
     }
@@ -214,11 +251,13 @@ impl Column {
 impl Arguments {
     fn check(&self) -> Result<()> {
         let data_bytes = self.data.0;
-        let is_whole = data_bytes.is_multiple_of(u64::from(VOLUMES * MIB))
+        let volumes = self.volumes;
+        let unit_mib = volumes * CONNECTIONS.div_ceil(volumes);
+        let is_whole = data_bytes.is_multiple_of(u64::from(unit_mib) * u64::from(MIB))
             && (1..1 << 50).contains(&data_bytes);
         ensure!(
             is_whole,
-            "--data must be a multiple of 16M\nhint: it is divided among {VOLUMES} volumes"
+            "--data must be a multiple of {unit_mib}M\nhint: it is divided among {volumes} volumes"
         );
 
         let is_block_size =
@@ -232,6 +271,7 @@ impl Arguments {
             !self.duration.is_zero(),
             "--duration is 0\nhint: a lived-in figure takes 30 seconds"
         );
+        self.trace.as_deref().map(trace::load).transpose()?;
         self.server_settings(self.data.0, self.fill[0]).map(drop)
     }
 
@@ -290,7 +330,7 @@ impl Arguments {
                 .map_or_else(stonework_dev::binary_beside_this, Ok)?,
             code: self.code.to_string(),
             block_bytes: self.block_size.0 as u32,
-            volumes: VOLUMES,
+            volumes: self.volumes,
             data_mib,
             connections: 1,
             gateways: 1 + u16::from(self.rows.contains(&Row::Pauses)),
@@ -311,7 +351,7 @@ impl Arguments {
         let is_lived_in =
             self.data.0 >= 8 << 30 && self.cache_ratio >= 64 && seconds >= 30.0 && !is_in_memory;
         format!(
-            "{}{}, {} KiB blocks, {} of data, cache 1/{}, {seconds} s for each figure, {cores} cores{}",
+            "{}{}, {} KiB blocks, {} in {} volumes, cache 1/{}, {seconds} s for each figure, {cores} cores{}",
             if is_lived_in && self.age > 0 {
                 ""
             } else {
@@ -320,6 +360,7 @@ impl Arguments {
             self.code,
             self.block_size.0 / u64::from(KIB),
             self.data,
+            self.volumes,
             self.cache_ratio,
             self.set
                 .iter()

@@ -1,6 +1,6 @@
 //! The table of a lived-in run, and the targets that its first column is held to.
 
-use super::{Column, Report, Subject};
+use super::{Column, Report, Subject, TAIL_SAMPLES};
 use crate::performance::table::{Table, Target, round};
 
 /// The fill at which rates are the mark for those of a fuller cluster.
@@ -28,9 +28,9 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 47] = {
+const LINES: &[(&str, Figure, Goal)] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
-    [
+    &[
         ("times overwritten", Plain("/age_passes"), Goal::None),
         (
             "4K writes/s",
@@ -114,6 +114,34 @@ const LINES: [(&str, Figure, Goal); 47] = {
             Milliseconds("/mix/write/p999_us"),
             Goal::None,
         ),
+        ("main I/Os/s", Plain("/main/iops"), Goal::None),
+        ("per CPU-s", Plain("/main/ios_per_cpu_second"), Goal::None),
+        (
+            "read p99.9 ms",
+            Milliseconds("/main/read/p999_us"),
+            Goal::AtMost(5.0),
+        ),
+        (
+            "write p99.9 ms",
+            Milliseconds("/main/write/p999_us"),
+            Goal::AtMost(10.0),
+        ),
+        ("provider I/Os/s", Plain("/provider/iops"), Goal::None),
+        (
+            "per CPU-s",
+            Plain("/provider/ios_per_cpu_second"),
+            Goal::None,
+        ),
+        (
+            "read p99.9 ms",
+            Milliseconds("/provider/read/p999_us"),
+            Goal::AtMost(5.0),
+        ),
+        (
+            "write p99.9 ms",
+            Milliseconds("/provider/write/p999_us"),
+            Goal::AtMost(10.0),
+        ),
         (
             "overwrite MB/s",
             Plain("/overwrite/megabytes_per_second"),
@@ -187,6 +215,19 @@ const LINES: [(&str, Figure, Goal); 47] = {
             Goal::None,
         ),
         (
+            "one volume: 4K writes/s",
+            Plain("/volume-write-4k/iops"),
+            Goal::None,
+        ),
+        (
+            "32K writes MB/s",
+            Plain("/volume-write-32k/megabytes_per_second"),
+            Goal::None,
+        ),
+        ("4K reads/s", Plain("/volume-read-4k/iops"), Goal::None),
+        ("trace I/Os/s", Plain("/trace/iops"), Goal::None),
+        ("per CPU-s", Plain("/trace/ios_per_cpu_second"), Goal::None),
+        (
             "lone read ms",
             Milliseconds("/lone-read/read/p50_us"),
             Goal::None,
@@ -213,13 +254,24 @@ const LINES: [(&str, Figure, Goal); 47] = {
     ]
 };
 
+fn number_at(column: &Column, pointer: &str) -> Option<f64> {
+    let (name, rest) = pointer[1..].split_at(pointer[1..].find('/').unwrap_or(pointer.len() - 1));
+    column.results.get(name)?.pointer(rest)?.as_f64()
+}
+
 impl Figure {
-    fn of(self, column: &Column) -> Option<f64> {
-        let at = |pointer: &str| {
-            let (name, rest) =
-                pointer[1..].split_at(pointer[1..].find('/').unwrap_or(pointer.len() - 1));
-            column.results.get(name)?.pointer(rest)?.as_f64()
+    /// Whether this is a p99.9, or comes from one, that has too few samples to be relied on.
+    fn is_rough(self, column: &Column) -> bool {
+        let (Self::Milliseconds(pointer) | Self::Quotient(pointer, _)) = self else {
+            return false;
         };
+        let latency = pointer.strip_suffix("/p999_us");
+        let count = latency.and_then(|it| number_at(column, &format!("{it}/count")));
+        count.is_some_and(|count| count < TAIL_SAMPLES as f64)
+    }
+
+    fn of(self, column: &Column) -> Option<f64> {
+        let at = |pointer| number_at(column, pointer);
 
         let figure = match self {
             Self::Plain(pointer) | Self::Rate(pointer) => at(pointer)?,
@@ -241,22 +293,24 @@ pub(crate) fn table(report: &Report) -> String {
         .collect();
     let mut table = Table::new(&headings);
 
-    for (title, figure, goal) in LINES {
+    for &(title, figure, goal) in LINES {
         let figures: Vec<_> = report
             .columns
             .iter()
             .map(|column| figure.of(column))
             .collect();
         if figures.iter().any(Option::is_some) {
-            let cell = |figure: Option<f64>| match figure {
+            let cell = |(number, column): (Option<f64>, _)| match number {
                 None => "-".into(),
                 Some(0.0) => "0".into(),
-                Some(figure) => round(figure),
+                Some(number) if figure.is_rough(column) => format!("~{}", round(number)),
+                Some(number) => round(number),
             };
             table.line(
                 title,
                 figures
                     .into_iter()
+                    .zip(&report.columns)
                     .map(cell)
                     .chain([verdicts(report, figure, goal)]),
             );
@@ -283,7 +337,7 @@ fn verdicts(report: &Report, figure: Figure, goal: Goal) -> String {
     let first = &report.columns[0];
     let Some(ours) = figure
         .of(first)
-        .filter(|_| first.subject == Subject::Stonework)
+        .filter(|_| first.subject == Subject::Stonework && !figure.is_rough(first))
     else {
         return String::new();
     };
@@ -374,6 +428,26 @@ mod tests {
             error: None,
             results,
         }
+    }
+
+    #[test]
+    fn a_tail_of_too_few_requests_is_marked_and_not_judged() {
+        let mut column = column(Subject::Stonework, Some(85), 1.0);
+        let latency = |count| json!({ "count": count, "p999_us": 4000.0 });
+        let step = json!({ "read": latency(49_999), "write": latency(50_000) });
+        column.add("provider", step).unwrap();
+
+        let text = table(&Report {
+            machine: String::new(),
+            commit: String::new(),
+            conditions: String::new(),
+            columns: vec![column],
+        });
+        assert!(text.contains("| read p99.9 ms | ~4.00 |  |"), "{text}");
+        assert!(
+            text.contains("| write p99.9 ms | 4.00 | ≤10 met |"),
+            "{text}"
+        );
     }
 
     #[test]

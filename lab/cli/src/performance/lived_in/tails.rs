@@ -10,18 +10,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use rustix::fs::OFlags;
-use stonework_dev::Signal;
 use stonework_lab_harness::nbd::Command;
 use stonework_lab_harness::{
     Disk, Generator, Measurement, Pace, Pattern, Profile, Region, Until, connect,
 };
 
-use super::{Arguments, Column, Row};
+use super::{Arguments, Column, Row, loads};
 use crate::performance::rig::Load;
 use crate::performance::subject::{self, KIB, LIAR, MIB, Stonework};
 
-/// The staller is stopped for this long, and then runs for four times as long.
-const STALL: Duration = Duration::from_millis(100);
 const MAX_RATES: u32 = 4;
 const QUIET_RATE: f64 = 200.0;
 const LOUD_LOADS: [(&str, Load); 3] = [
@@ -112,7 +109,7 @@ impl Tails<'_> {
 
     /// The main load's largest reads are slow by their size alone, so small reads are timed too.
     fn staller(&mut self) -> Result<()> {
-        let (cluster, duration) = (&self.stonework.cluster, self.arguments.duration);
+        let duration = self.arguments.duration;
         let reads = Load(Pattern::Randread, 4 * KIB, self.main_load().2);
         let path = self.arguments.folder().join("stonework/bare");
         let contents: Vec<u8> = rand::random_iter()
@@ -137,16 +134,10 @@ impl Tails<'_> {
                 )?;
             }
 
-            self.beside(&format!("stalled-{name}"), load, || {
-                for _ in 0..duration.div_duration_f64(5 * STALL).ceil() as u32 {
-                    sleep(4 * STALL);
-                    cluster.signal(LIAR, Signal::STOP)?;
-                    sleep(STALL);
-                    cluster.signal(LIAR, Signal::CONT)?;
-                }
-                Ok(())
-            })?;
-            self.stonework.await_health()?;
+            let name = format!("stalled-{name}");
+            let stalled = || run(self.generator, &name, load, duration);
+            let measured = loads::beside_a_staller(self.stonework, stalled)?;
+            self.column.add(&name, measured)?;
         }
         Ok(())
     }

@@ -1,20 +1,24 @@
 //! One subject, from its start to the reading back of all that was written to it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use stonework_lab_harness::{Generator, Measurement, Pace, Pattern, Until};
+use stonework_lab_harness::{Generator, Measurement, Options, Pace, Pattern, Until};
 use stonework_lab_lies::server::{Mode, set_mode};
 
+use super::loads;
 use super::tails::Tails;
-use super::{Arguments, Column, Row, Subject, VOLUMES};
-use crate::performance::machine::{Traffic, disk_bytes, metrics};
+use super::{Arguments, CONNECTIONS, Column, Row, Subject};
+use crate::nbd_load::trace;
+use crate::performance::machine::{Traffic, disk_bytes, metrics, output_of};
 use crate::performance::rig::Load;
 use crate::performance::subject::{self, KIB, LIAR, MIB, Stonework, sweep};
+use crate::performance::threads::ThreadTimes;
 
-// The depths are for each of the 16 volumes.
+// The depths are for each of the 16 connections.
 const READ_4K: Load = Load(Pattern::Randread, 4 * KIB, Pace::Closed(8));
 const WRITE_4K: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Closed(8));
 const LONE_WRITE: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Lone(1));
@@ -24,8 +28,10 @@ const WRITE_1M: Load = Load(Pattern::Write, MIB, Pace::Closed(2));
 const OVERWRITE_DEPTH: usize = 32;
 /// The most requests that QEMU keeps in flight on an NBD connection.
 const QEMU_DEPTH: usize = 16;
+/// This many requests show what one volume can take.
+const VOLUME_DEPTH: usize = 64;
 
-const GENERATOR_THREADS: u32 = 8;
+const GENERATOR_THREADS: u16 = 8;
 const MAX_WARM_UP: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The server that is killed. It is not the one that stutters.
@@ -33,7 +39,7 @@ const VICTIM: &str = "server-1";
 
 /// Starts the column's subject, and measures the chosen rows on it.
 pub(super) fn measure(arguments: &Arguments, column: &mut Column) -> Result<()> {
-    let (mut stonework, mut pids) = (None, Vec::new());
+    let (mut stonework, mut peer, mut pids) = (None, None, Vec::new());
     let uris = match column.subject {
         Subject::Stonework | Subject::Cached => {
             let shape = arguments.shape(column.fill_percent)?;
@@ -44,18 +50,26 @@ pub(super) fn measure(arguments: &Arguments, column: &mut Column) -> Result<()> 
             pids = started.charged();
             started.uris()?
         }
-        Subject::CephRep | Subject::CephEc => {
-            let directory = arguments.folder().join("ceph");
-            let uris = start_ceph(arguments, &column.name(), &directory)?;
-            pids = subject::peer_pids(&directory)?;
+        Subject::CephRep | Subject::CephEc | Subject::Nbdkit | Subject::Peer => {
+            let started = peer.insert(Peer {
+                script: (arguments.peer.clone()).filter(|_| column.subject == Subject::Peer),
+                directory: arguments.folder().join("peer"),
+            });
+            let uris = started.start(arguments, &column.name())?;
+            pids = subject::peer_pids(started.script(), &started.directory)?;
             uris
         }
         Subject::Given => arguments.uris.clone(),
     };
 
-    // Fewer given volumes get more connections each, so that as many requests are in flight.
-    let connections = VOLUMES.div_ceil(uris.len() as u32);
-    let generator = subject::connect(&uris, pids, connections, GENERATOR_THREADS)?;
+    let options = Options {
+        connections: CONNECTIONS.div_ceil(uris.len().max(1) as u32) as u16,
+        threads: GENERATOR_THREADS,
+        tolerate_torn: column.subject == Subject::Nbdkit,
+        seed: arguments.seed.into(),
+        ..Options::default()
+    };
+    let generator = subject::connect_with(&uris, pids, options)?;
     let mut trial = Trial {
         arguments,
         column,
@@ -80,25 +94,48 @@ pub(super) fn measure(arguments: &Arguments, column: &mut Column) -> Result<()> 
     outcome
 }
 
-fn start_ceph(arguments: &Arguments, kind: &str, directory: &Path) -> Result<Vec<String>> {
-    let settings = [
-        ("PEER_VOLUMES", u64::from(VOLUMES)),
-        (
-            "PEER_VOLUME_MIB",
-            arguments.data.0 / u64::from(MIB * VOLUMES),
-        ),
-        (
-            "PEER_CACHE_MIB",
-            arguments.cache_bytes().div_ceil(MIB.into()),
-        ),
-    ];
-    let code = [
-        arguments.code.data(),
-        arguments.code.width() - arguments.code.data(),
-    ];
+/// Another store, whose daemons end when this is dropped.
+struct Peer {
+    /// Without one, it is a store that the lab's own script knows.
+    script: Option<PathBuf>,
+    directory: PathBuf,
+}
 
-    let uris = subject::start_peer(kind, directory, code, &settings)?;
-    Ok(uris.lines().map(String::from).collect())
+impl Peer {
+    fn script(&self) -> Command {
+        (self.script.as_ref()).map_or_else(subject::peer_script, Command::new)
+    }
+
+    /// Returns the URIs of its volumes.
+    fn start(&self, arguments: &Arguments, kind: &str) -> Result<Vec<String>> {
+        let volumes = u64::from(arguments.volumes);
+        let settings = [
+            ("PEER_VOLUMES", volumes),
+            (
+                "PEER_VOLUME_MIB",
+                arguments.data.0 / u64::from(MIB) / volumes,
+            ),
+            (
+                "PEER_CACHE_MIB",
+                arguments.cache_bytes().div_ceil(MIB.into()),
+            ),
+        ];
+        let code = [
+            arguments.code.data(),
+            arguments.code.width() - arguments.code.data(),
+        ];
+
+        let uris = subject::start_peer(self.script(), kind, &self.directory, code, &settings)?;
+        Ok(uris.lines().map(String::from).collect())
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        if let Err(error) = output_of(self.script().arg("down").arg(&self.directory)) {
+            eprintln!("warning: cannot stop the peer: {error:#}");
+        }
+    }
 }
 
 /// Does the work, and returns with its result the most that the directories took at any sample
@@ -174,6 +211,9 @@ impl Trial<'_> {
         }
         self.kill_and_start()?;
         self.main_load()?;
+        self.beside_a_staller(Row::Main, "main", Pattern::Mix, self.arguments.rate)?;
+        let rate = self.arguments.provider_rate;
+        self.beside_a_staller(Row::Provider, "provider", Pattern::Provider, rate)?;
         if let Some(stonework) = self.stonework {
             let tails = Tails {
                 arguments: self.arguments,
@@ -184,6 +224,8 @@ impl Trial<'_> {
             tails.measure()?;
         }
         self.rebuild()?;
+        self.one_volume()?;
+        self.replay()?;
         self.one_guest()?;
         self.row(Row::Write1m, "write-1m", WRITE_1M)?;
 
@@ -191,10 +233,20 @@ impl Trial<'_> {
     }
 
     fn step(&mut self, name: &str, load: Load, until: Until) -> Result<Measurement> {
+        self.record(name, |trial| trial.run_load(load, until))
+    }
+
+    /// Adds a load's figures to the column, and what it has cost the disk, the network and each thread.
+    fn record(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&mut Self) -> Result<Measurement>,
+    ) -> Result<Measurement> {
         let before = self.traffic();
-        let measured = self
-            .run_load(load, until)
-            .with_context(|| name.to_string())?;
+        let threads = ThreadTimes::now(self.generator.charged());
+        let measured = run(self).with_context(|| name.to_string())?;
+        let threads = ThreadTimes::now(self.generator.charged()).since(&threads, measured.seconds);
+        self.column.add(&format!("{name}-threads"), threads)?;
         eprintln!("{name:<12}{:>6.1} s {measured}", measured.seconds);
 
         self.column.add(name, &measured)?;
@@ -222,7 +274,10 @@ impl Trial<'_> {
     /// Runs a load, and adds the writes that it was refused to the column's total.
     fn run_load(&mut self, load: Load, until: Until) -> Result<Measurement> {
         let measured = self.generator.run(load.until(until))?;
+        self.count_write_errors(&measured).map(|()| measured)
+    }
 
+    fn count_write_errors(&mut self, measured: &Measurement) -> Result<()> {
         let before = self
             .column
             .results
@@ -230,8 +285,7 @@ impl Trial<'_> {
             .and_then(|count| count.as_u64())
             .unwrap_or(0);
         self.column
-            .add("write_errors", before + measured.write_errors)?;
-        Ok(measured)
+            .add("write_errors", before + measured.write_errors)
     }
 
     fn warm_up(&mut self, load: Load) -> Result<()> {
@@ -390,6 +444,58 @@ impl Trial<'_> {
             healed.join().map_err(|_| anyhow!("the wait panicked"))?
         })?;
         self.column.add("rebuild_seconds", took.as_secs_f64())
+    }
+
+    /// A load whose tails are the product's main figures. Only a cluster of ours has a staller.
+    fn beside_a_staller(
+        &mut self,
+        row: Row,
+        name: &str,
+        pattern: Pattern,
+        rate: u32,
+    ) -> Result<()> {
+        if !self.arguments.rows.contains(&row) {
+            return Ok(());
+        }
+        let load = Load(pattern, 4 * KIB, Pace::Open(rate.into()));
+        let duration = loads::time_for_reads(self.arguments.samples, pattern, rate);
+        let until = Until::Elapsed(duration.max(self.arguments.duration));
+        self.warm_up(load)?;
+        self.generator.reseed(self.arguments.seed.into());
+
+        match self.stonework {
+            Some(stonework) => loads::beside_a_staller(stonework, || self.step(name, load, until)),
+            None => self.step(name, load, until),
+        }
+        .map(drop)
+    }
+
+    fn one_volume(&mut self) -> Result<()> {
+        if !self.arguments.rows.contains(&Row::OneVolume) {
+            return Ok(());
+        }
+        for (name, pattern, size_bytes) in [
+            ("volume-write-4k", Pattern::Randwrite, 4 * KIB),
+            ("volume-write-32k", Pattern::Randwrite, 32 * KIB),
+            ("volume-read-4k", Pattern::Randread, 4 * KIB),
+        ] {
+            self.timed_step(name, Load(pattern, size_bytes, Pace::Lone(VOLUME_DEPTH)))?;
+        }
+        Ok(())
+    }
+
+    fn replay(&mut self) -> Result<()> {
+        let Some(path) = &self.arguments.trace else {
+            return Ok(());
+        };
+        let export = self.generator.first_export();
+        let requests = trace::load(path)?.into_iter();
+        let requests = Vec::from_iter(requests.map(|request| trace::fold(request, export)));
+
+        let measured = self.record("trace", |trial| {
+            trial.generator.replay(&requests, QEMU_DEPTH)
+        })?;
+        self.count_write_errors(&measured)
     }
 
     fn one_guest(&mut self) -> Result<()> {
