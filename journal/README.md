@@ -3,7 +3,7 @@
 The journal has one entry for each key design decision. An entry gives the problem, the options with their measurements, the choice, and the guesses that turned out to be wrong. It
 tells what was true when it was written, and is not updated afterwards. [The documentation](../docs/README.md) tells what is true now.
 
-[The entries on the first engine](first-engine/README.md) have a folder of their own.
+[The entries on the first engine](first-engine/README.md) have a folder of their own. `cargo xtask journal` generates this table from the titles of the others.
 
 | entry | what it is about |
 |---|---|

@@ -4,6 +4,7 @@ mod bench;
 mod csi;
 mod deb;
 mod docs;
+mod journal;
 mod mutants;
 mod packages;
 mod python;
@@ -35,6 +36,12 @@ enum Task {
     Lint,
     /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
     Docs,
+    /// Generate the journal's index from the titles of its entries
+    Journal {
+        /// Change nothing, and fail if the index is out of date
+        #[arg(long)]
+        check: bool,
+    },
     /// Check the dependencies with cargo-deny, which is installed first if need be
     Deny {
         /// Only these checks. `advisories` fetches the RustSec database
@@ -224,6 +231,8 @@ fn main() -> ExitCode {
         Task::Test { filter } => test(filter),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
+        Task::Journal { check: true } => journal::check(),
+        Task::Journal { check: false } => journal::write(),
         Task::Deny { checks } => deny(&checks),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
