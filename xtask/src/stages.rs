@@ -8,7 +8,8 @@ use std::io::Read;
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::TempDir;
 
 /// How many lines are repeated of one Rust test's panics, and of a stage that names no failure.
 const MAX_LINES: usize = 30;
@@ -43,9 +44,16 @@ impl Stages {
     /// The same, for a stage that was started earlier. Only the wait for it is timed.
     pub fn join(&mut self, name: &str, running: Result<Running>) {
         let result = self.time(name, || {
-            let (status, output) = running?.follow()?;
-            ensure!(status.success(), "{status}\n{}", failures_in(&output));
-            Ok(())
+            let mut running = running?;
+            let (status, output) = running.follow()?;
+            // A test that is expected to fail could hide the panic of a node.
+            let panics = stonework_crash::check_reports(running.crashes.path());
+            if !status.success() {
+                let panics = panics.err().map(|error| format!("\n{error}"));
+                let failures = failures_in(&output) + &panics.unwrap_or_default();
+                bail!("{status}\n{failures}");
+            }
+            Ok(panics?)
         });
         if let Err(error) = result {
             self.failures.push(format!("stage {name}: {error:#}"));
@@ -64,6 +72,8 @@ impl Stages {
 pub struct Running {
     child: Child,
     unshown: File,
+    /// Where the processes beneath the command report their panics.
+    crashes: TempDir,
 }
 
 impl Running {
@@ -71,16 +81,22 @@ impl Running {
         let log = tempfile::NamedTempFile::new()?;
         let unshown = File::open(&log)?;
         let line = crate::announce(command);
+        let crashes = TempDir::new()?;
         let child = command
+            .env(stonework_crash::DIRECTORY_VARIABLE, crashes.path())
             .stdout(log.as_file().try_clone()?)
             .stderr(log.as_file().try_clone()?)
             .spawn()
             .with_context(|| format!("cannot run `{line}`"))?;
-        Ok(Self { child, unshown })
+        Ok(Self {
+            child,
+            unshown,
+            crashes,
+        })
     }
 
     /// Shows the output as it comes, and also returns it.
-    fn follow(mut self) -> Result<(ExitStatus, String)> {
+    fn follow(&mut self) -> Result<(ExitStatus, String)> {
         let mut output = Vec::new();
         loop {
             let status = self.child.try_wait()?;
@@ -187,6 +203,17 @@ FAILED: rot::counts
         let crash = "thread 'deep' has overflowed its stack\n  process didn't exit successfully: x";
         let output = format!("{crash}\n{}", "test later ... ok\n".repeat(100));
         assert_eq!(failures_in(&output), crash);
+    }
+
+    #[test]
+    fn a_panic_fails_a_stage_whose_tests_have_all_passed() {
+        let mut stages = Stages::default();
+        let script = "echo a node > $STONEWORK_CRASH_DIR/report";
+        stages.test("tests", Command::new("sh").args(["-c", script]));
+        assert_eq!(
+            stages.finish().unwrap_err().to_string(),
+            "stage tests: a process has panicked:\na node\n"
+        );
     }
 
     #[test]

@@ -48,6 +48,7 @@ fn run(role: Role) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    stonework_crash::report_panics();
     let role = Role::parse();
     let log = tracing_subscriber::fmt().with_writer(std::io::stderr);
     // A bridge may outlive whatever reads its log.

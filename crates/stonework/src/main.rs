@@ -155,6 +155,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    stonework_crash::report_panics();
     memory::keep_freed_memory();
     output::finish(match Arguments::try_parse() {
         Ok(arguments) => run(arguments.command),

@@ -13,6 +13,10 @@ fn lab(directory: &Path, arguments: &str) -> Command {
     command
         .arg("fleet")
         .args(arguments.split(' '))
+        .env(
+            stonework_crash::DIRECTORY_VARIABLE,
+            directory.join("crashes"),
+        )
         .current_dir(directory);
     command
 }
@@ -29,6 +33,7 @@ impl Fleet {
             Self(tempfile::tempdir().unwrap()),
             rand::random::<[u8; 2]>(),
         );
+        std::fs::create_dir(fleet.file("crashes")).unwrap();
         let hosts: Vec<_> = (1..=9)
             .map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1]))
             .collect();
@@ -59,6 +64,10 @@ impl Fleet {
 impl Drop for Fleet {
     fn drop(&mut self) {
         let _ = lab(self.0.path(), "down --plan plan.toml --dir nodes").status();
+        if let Err(error) = stonework_crash::check_reports(&self.file("crashes")) {
+            eprintln!("{error}");
+            assert!(std::thread::panicking(), "a node has panicked");
+        }
     }
 }
 

@@ -3,11 +3,11 @@
 
 use std::process::Command;
 
+use stonework_lab_harness::output_without_panics;
+
 fn passes(arguments: &str) {
-    let output = Command::new(env!("CARGO_BIN_EXE_stonework-lab"))
-        .args(arguments.split(' '))
-        .output()
-        .unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_stonework-lab"));
+    let output = output_without_panics(command.args(arguments.split(' ')));
     let [out, errors] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(
         output.status.success(),

@@ -3,6 +3,7 @@
 //! | to | use |
 //! |---|---|
 //! | start a cluster that is gone afterwards | [`Fixture`] |
+//! | run a command that starts its own cluster | [`output_without_panics`] |
 //! | choose requests | [`Workload`] |
 //! | check each read as it ends | [`Checker`] |
 //! | do both with one request at a time, in a test | [`Region`] |
@@ -11,6 +12,7 @@
 //! To record a whole history and check it for linearizability, use `stonework-lab-history`.
 
 mod checker;
+mod crashes;
 mod fixture;
 mod generator;
 pub mod nbd;
@@ -20,6 +22,7 @@ mod workload;
 use std::time::Duration;
 
 pub use checker::{Checker, Tolerance};
+pub use crashes::output_without_panics;
 pub use fixture::{Fixture, eventually, merge_settings};
 pub use generator::report::{Latency, Measurement, cpu_seconds};
 pub use generator::worker::{Pace, Step, Until};

@@ -1,7 +1,7 @@
 //! A cluster that is set up as an operator would, by `init`, `token` and `join`. Each machine is a
 //! directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -19,6 +19,8 @@ use super::{
 pub struct Site {
     /// These come before `ground`, so that they are dropped before their directories are deleted.
     running: BTreeMap<String, Background>,
+    /// Every node that has ever run, since one may have panicked before it was killed.
+    started: BTreeSet<String>,
     ground: TestCluster,
     /// The site has a loopback address of its own, so that the usual ports are free.
     host: Ipv4Addr,
@@ -37,6 +39,7 @@ impl Site {
         );
         let mut site = Self {
             running: BTreeMap::new(),
+            started: BTreeSet::new(),
             ground: TestCluster::empty(),
             host,
             export: String::new(),
@@ -180,6 +183,7 @@ impl Site {
             .append(true)
             .open(self.path(&format!("{name}.log")))
             .unwrap();
+        self.started.insert(name.into());
         let process = Background(self.node(name).stderr(log).spawn().unwrap());
         assert!(
             self.running.insert(name.into(), process).is_none(),
@@ -215,9 +219,7 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        let logs: Vec<_> = self
-            .running
-            .keys()
+        let logs: Vec<_> = (self.started.iter())
             .map(|name| (name, self.log(name)))
             .collect();
         let crashed = logs.iter().any(|(_, log)| log.contains("panicked at"));
