@@ -39,8 +39,9 @@ jobs:
     timeout-minutes: 90
     container:
       image: rust:1.95.0-bookworm
-      # The tests' daemons need a parent that reaps them, and Docker's default filter refuses io_uring.
-      options: --init --security-opt seccomp=unconfined
+      # The tests' daemons need a parent that reaps them, and no test may be skipped for lack of namespaces, FUSE or
+      # loop devices. The host's /dev shows the loop devices that are made during the run.
+      options: --init --privileged --volume /dev:/dev
     steps:
       - uses: actions/checkout@v4
         with:

@@ -22,6 +22,8 @@ use crate::stages::{Running, Stages};
 /// Each test on real processes has a cluster that allocates about a gigabyte, and all share one disk.
 const MAX_CLUSTERS: usize = 12;
 
+const REPRODUCERS: &str = "lab/reproducers/run.py";
+
 /// The project's development tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -31,6 +33,16 @@ enum Task {
     Test {
         /// Run only the tests whose names contain this
         filter: Option<String>,
+        /// Fail where a test would be skipped because this machine or account cannot run it, as CI does
+        #[arg(long)]
+        skip_nothing: bool,
+    },
+    /// Build, and play the scripts of lab/reproducers. With --fixed, those that `test` leaves out
+    #[command(disable_help_flag = true)]
+    Reproducers {
+        /// For lab/reproducers/run.py; see --help
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
     },
     /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
     Lint,
@@ -167,7 +179,22 @@ fn deny(checks: &[String]) -> Result<()> {
     run(cargo("deny --workspace check").args(checks))
 }
 
-fn test(filter: Option<String>) -> Result<()> {
+/// Many tests mount, or need a network of their own. They are skipped where that is not allowed.
+fn ensure_privileges() -> Result<()> {
+    let is_root = rustix::process::geteuid().is_root();
+    ensure!(
+        is_root && succeeds(Command::new("unshare").args(["--net", "--mount", "true"])),
+        "many tests would be skipped, since they need root and namespaces\n\
+         hint: run this as root, in a privileged container if in any; \
+         or run `cargo xtask test`, which skips them"
+    );
+    Ok(())
+}
+
+fn test(filter: Option<String>, skip_nothing: bool) -> Result<()> {
+    if skip_nothing {
+        ensure_privileges()?;
+    }
     let mut stages = Stages::default();
     stages.time("packages", packages::install_for_tests)?;
     // The mutants' hunt is deterministic, so it can share the cores with the compiler.
@@ -180,7 +207,7 @@ fn test(filter: Option<String>) -> Result<()> {
     }
     stages.test("tests", tests.args(&filter).args(csi::test_arguments()));
     if filter.is_none() {
-        test_python(&mut stages);
+        test_python(&mut stages, skip_nothing);
     }
     stages.finish()
 }
@@ -205,30 +232,48 @@ fn build_tests() -> Result<Command> {
     Ok(tests)
 }
 
-/// Short runs of the audit and of the check of the promises, which no compiler keeps from decaying.
-fn test_python(stages: &mut Stages) {
+/// The command that runs a script of the lab on what [`build_tests`] has built.
+fn script(arguments: &str) -> Command {
     let mut path = target().join("debug").into_os_string();
     path.push(":");
     path.push(packages::path());
 
-    for (name, arguments) in [
-        ("audit", "lab/audit/smoke.py"),
-        ("promises", "lab/promises/strict.py --short"),
-        ("reproducers", "lab/reproducers/run.py"),
-    ] {
-        let mut python = Command::new("python3");
-        python
-            .arg("-B")
-            .args(arguments.split(' '))
-            .env("STONEWORK_OLD_BINARY", release_0_1::program())
-            .env("PATH", &path);
-        stages.test(name, &mut python);
-    }
+    let mut python = Command::new("python3");
+    python
+        .arg("-B")
+        .args(arguments.split(' '))
+        .env("STONEWORK_OLD_BINARY", release_0_1::program())
+        .env("PATH", path);
+    python
+}
+
+/// Short runs of the audit and of the check of the promises, which no compiler keeps from decaying,
+/// and then the reproducers.
+fn test_python(stages: &mut Stages, skip_nothing: bool) {
+    stages.test("runner", &mut script("lab/reproducers/test_run.py"));
+
+    // Together these have four clusters, on different ports.
+    let audit = Running::start(&mut script("lab/audit/smoke.py"));
+    stages.test("promises", &mut script("lab/promises/strict.py --short"));
+    stages.join("audit", audit);
+
+    let strictly = skip_nothing.then_some("--skip-nothing");
+    stages.test("reproducers", script(REPRODUCERS).args(strictly));
+}
+
+fn reproducers(arguments: &[String]) -> Result<()> {
+    packages::install_for_tests()?;
+    build_tests()?;
+    run(script(REPRODUCERS).args(arguments))
 }
 
 fn main() -> ExitCode {
     let done = match Task::parse() {
-        Task::Test { filter } => test(filter),
+        Task::Test {
+            filter,
+            skip_nothing,
+        } => test(filter, skip_nothing),
+        Task::Reproducers { arguments } => reproducers(&arguments),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
         Task::Journal { check: true } => journal::check(),
