@@ -39,7 +39,7 @@ pub fn roll_back(world: &mut World, name: &str) -> Outcome {
     (world.admin(AdminRequest::RollBack { volume, snapshot })).map(drop)
 }
 
-fn flatten(world: &mut World, name: &str, cancel: bool) -> Outcome {
+pub fn flatten(world: &mut World, name: &str, cancel: bool) -> Outcome {
     let name = name.into();
     (world.admin(AdminRequest::FlattenVolume { name, cancel })).map(drop)
 }

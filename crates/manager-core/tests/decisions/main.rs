@@ -28,6 +28,7 @@ mod manager_snapshots;
 mod membership;
 mod neighbours;
 mod new_volumes;
+mod open_stalls;
 mod overlaps;
 mod overtaking;
 mod pins_after_restores;

@@ -118,7 +118,7 @@ fn a_snapshot_with_a_first_volume_on_untold_servers_obeys_no_revoked_admin() {
 }
 
 #[test]
-#[should_panic(expected = "right: Err(Invalid)")]
+#[should_panic(expected = "a name in doubt is attached unconfirmed")]
 fn a_name_waits_for_its_id_on_a_snapshot() {
     start_on_the_first_of_two_copies(Provenance::Snapshot);
 }

@@ -311,7 +311,9 @@ pub fn start_on_the_first_of_two_copies(provenance: Provenance) {
     world.vouch_for("manager");
     world.admin(AdminRequest::Resume { force: false }).unwrap();
     world.restart_manager();
-    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::Invalid));
+    let attached = world.attach(A, "v", false);
+    assert!(attached.is_err(), "a name in doubt is attached unconfirmed");
+    assert_eq!(attached, Err(RefusalKind::Invalid));
 
     let (name, id) = ("v".into(), world.view("v").id);
     world.admin(AdminRequest::ConfirmName { name, id }).unwrap();

@@ -19,7 +19,7 @@ const FIRST_BLOCK: Request = Request::Read {
     length: 4096,
 };
 
-fn resize(world: &mut World, size_bytes: u64) {
+pub fn resize(world: &mut World, size_bytes: u64) {
     let (name, force) = ("v".into(), true);
     let request = AdminRequest::ResizeVolume {
         name,

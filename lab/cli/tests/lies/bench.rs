@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use serde_json::Value;
+use stonework_lab_harness::output_without_panics;
 
 use crate::harness::LAB;
 
@@ -19,12 +20,14 @@ fn bench(options: &str) -> (String, Value) {
         .arg("--json")
         .arg(&json);
 
-    let output = command.output().unwrap();
+    let output = output_without_panics(&mut command);
+    let errors = String::from_utf8_lossy(&output.stderr);
+    let is_full = |it: &str| it.contains("cannot be filled") && it.ends_with("error 28");
     assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&output.stderr)
+        !errors.lines().any(is_full),
+        "the first fill gets ENOSPC\n{errors}"
     );
+    assert!(output.status.success(), "{errors}");
     assert!(!scratch.path().join("stonework-bench").exists());
 
     let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
@@ -107,7 +110,7 @@ fn overwriting_a_nearly_full_cluster_flat_out_never_fails_and_keeps_within_its_c
 
 /// An open bug: the reserves of sixteen volumes take more than the fifth that is left.
 #[test]
-#[should_panic(expected = "failed with error 28")]
+#[should_panic(expected = "the first fill gets ENOSPC")]
 fn nor_does_it_fail_on_small_disks() {
     overwrite_a_nearly_full_cluster("256M");
 }
