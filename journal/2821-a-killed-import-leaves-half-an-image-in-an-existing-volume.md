@@ -6,7 +6,7 @@
 
 **Cause.** Such an import writes in place, and nothing outside its process records that it is unfinished.
 
-**Open.** `--create` under another name, followed by `volume delete` and `volume rename`, is safe. None of these cures was built:
+**Fixed** by [3061](3061-an-import-marks-its-volume-with-a-snapshot.md). At first none of these cures was built:
 
 | option | why not |
 |---|---|
@@ -15,4 +15,4 @@
 | Write the first blocks last | Half an image would not boot, but would still be handed out. |
 | Mark the volume in its record | That is the true cure, and changes the record's format and both protocols. |
 
-**Test.** `lab/reproducers/finds/suspects/a_killed_import_leaves_half_an_image_in_an_existing_volume.py`, which is expected to fail.
+**Test.** `lab/reproducers/finds/suspects/a_killed_import_leaves_half_an_image_in_an_existing_volume.py`.

@@ -47,6 +47,8 @@ const FOR_TESTS: &[Program] = &[
     ("qemu-img", "qemu-utils"),
     ("qemu-storage-daemon", "qemu-system-common"),
     ("qemu-system-x86_64", "qemu-system-x86"),
+    // It joins differences, which needs no cluster.
+    ("rbd", "ceph-common"),
     ("sfdisk", "fdisk"),
     // It only puts the boot loader into an image that it is given.
     ("syslinux", "syslinux"),

@@ -53,7 +53,8 @@ pub use refusal::{Failure, Refusal, RefusalKind};
 pub use revocation::Revocation;
 pub use revocation_list::Revocations;
 pub use snapshot::{
-    SnapshotName, SnapshotState, SnapshotView, is_temporary_snapshot_name, temporary_snapshot_name,
+    SnapshotName, SnapshotOrigin, SnapshotSource, SnapshotState, SnapshotView,
+    is_temporary_snapshot_name, is_unfinished_import, temporary_snapshot_name,
 };
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,

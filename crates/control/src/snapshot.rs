@@ -22,6 +22,18 @@ impl SnapshotName {
     /// Begins the name of the short-lived snapshot by which the HTTP API clones a volume.
     pub const FOR_CLONE_PREFIX: &str = "for-clone-";
 
+    /// Begins the name of the ephemeral client of an import.
+    pub const IMPORTER_PREFIX: &str = "import-";
+
+    /// The snapshot that this ephemeral client takes before it writes, and deletes once it has written
+    /// everything. While a volume has such a snapshot, only an import may use it.
+    pub fn of_unfinished_import(volume: &str, importer: &str) -> Self {
+        Self {
+            volume: volume.into(),
+            snapshot: format!("unfinished-{importer}"),
+        }
+    }
+
     /// Says that the snapshot is pending.
     pub fn not_taken_yet(&self) -> Refusal {
         let message = format!("{self} is not taken yet: it waits for the volume's host or servers");
@@ -75,6 +87,34 @@ pub fn is_temporary_snapshot_name(name: &str) -> bool {
     })
 }
 
+/// Whether this is the name of a snapshot [of an unfinished import](SnapshotName::of_unfinished_import).
+pub fn is_unfinished_import(snapshot: &str) -> bool {
+    (snapshot.strip_prefix("unfinished-import-"))
+        .is_some_and(|it| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
+/// What imports and exports have learned of a snapshot, by which a difference finds its start in another
+/// volume. The manager only keeps it. If that forgets it, a difference is refused, and never misapplied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOrigin {
+    /// What the snapshot is a copy of.
+    pub source: SnapshotSource,
+    /// The digest of its contents, once it has been exported as a raw image.
+    pub contents: Option<[u8; 32]>,
+}
+
+/// What a snapshot is a copy of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotSource {
+    /// No difference is known to have made it.
+    #[default]
+    Own,
+    /// A difference has made it, which ends in the snapshot with this identity.
+    CopyOf([u8; 32]),
+    /// A difference has made it, which did not say where it comes from.
+    Unknown,
+}
+
 /// How far a snapshot has come.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -116,6 +156,9 @@ pub struct SnapshotView {
     pub taken_at_seconds: u64,
     /// Who may read it.
     pub attachments: Vec<AttachmentView>,
+    /// Where its contents come from.
+    #[serde(skip)]
+    pub origin: SnapshotOrigin,
 }
 
 impl SnapshotView {

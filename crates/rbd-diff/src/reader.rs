@@ -1,8 +1,14 @@
 //! Reads a stream that anybody may have written. No length in it decides how much memory is taken.
 
-use std::io::{self, BufReader, ErrorKind, Read, Seek};
+use std::io::{self, BufReader, ErrorKind, Read};
 
-use crate::{BANNER_1, BANNER_2, END, FROM, Header, Record, SIZE, TO, WRITE, ZERO};
+use crate::{
+    BANNER_1, BANNER_2, DIFFERENCES_BANNER, END, END_OF_SETTINGS, FROM, Header, IMAGE_BANNER,
+    Origin, PROTECTION, Record, SIZE, TO, TRAILER_BANNER, WRITE, ZERO,
+};
+
+/// The hash is much faster on long pieces.
+const BUFFER_BYTES: usize = 64 << 10;
 
 const MAX_NAME_BYTES: u32 = 4096;
 
@@ -15,6 +21,12 @@ pub enum Error {
          hint: unpack it if it is compressed; a raw image is no difference"
     )]
     Foreign,
+    /// The stream is a whole image, where a difference is wanted.
+    #[error(
+        "it is a whole image from `rbd export`, and no difference\n\
+         hint: use `stonework volume import`"
+    )]
+    Image,
     /// The stream ends before its last record.
     #[error("it is cut short\nhint: copy it again, or check the command that feeds the pipe")]
     Truncated,
@@ -35,34 +47,99 @@ impl From<io::Error> for Error {
     }
 }
 
-/// Reads the records of one stream in order.
-pub struct Reader<R> {
+/// An input, and the hash of what has been taken from it.
+struct Hashed<R> {
     input: BufReader<R>,
+    hasher: blake3::Hasher,
+}
+
+impl<R: Read> Read for Hashed<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.input.read(buffer)?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
+    }
+}
+
+/// Reads the records of one difference in order, or those of all the differences of an image.
+pub struct Reader<R> {
+    input: Hashed<R>,
     header: Header,
     has_lengths: bool,
     /// The tag of the next record, if that has been read, and in version 2 its length.
     next: Option<(u8, Option<u64>)>,
     /// What has yet to be read of the last write's data.
     unread_bytes: u64,
+    /// How many differences follow this one.
+    later_differences: u64,
+    origin: Option<Origin>,
 }
 
 impl<R: Read> Reader<R> {
-    /// Reads the header.
+    /// Reads the header of a difference.
     pub fn new(input: R) -> Result<Self, Error> {
-        let (mut input, mut banner) = (BufReader::new(input), Vec::new());
-        (input.by_ref().take(BANNER_1.len() as u64)).read_to_end(&mut banner)?;
-        if !BANNER_1.starts_with(&banner) && !BANNER_2.starts_with(&banner) {
-            return Err(Error::Foreign);
+        let mut reader = Self::before(input);
+        reader.begin_difference()?;
+        Ok(reader)
+    }
+
+    /// Reads the settings of an image, and the header of its first difference. It has one for each
+    /// snapshot, and one that leads to what the disk holds now.
+    pub fn of_image(input: R) -> Result<Self, Error> {
+        let mut reader = Self::before(input);
+        reader.expect(IMAGE_BANNER, "it does not begin like an image")?;
+        while reader.read_array()? != [END_OF_SETTINGS] {
+            let length = reader.read_u64()?;
+            reader.skip(length)?;
         }
-        let mut reader = Self {
-            input,
+        reader.expect(DIFFERENCES_BANNER, "no data follows its settings")?;
+        reader.later_differences = reader.read_u64()?;
+        match reader.next_difference()? {
+            true => Ok(reader),
+            false => Err(Error::Malformed("it holds no disk")),
+        }
+    }
+
+    fn before(input: R) -> Self {
+        Self {
+            input: Hashed {
+                input: BufReader::with_capacity(BUFFER_BYTES, input),
+                hasher: blake3::Hasher::new(),
+            },
             header: Header::default(),
-            has_lengths: banner == BANNER_2,
+            has_lengths: false,
             next: None,
             unread_bytes: 0,
-        };
-        reader.header = reader.read_header()?;
-        Ok(reader)
+            later_differences: 0,
+            origin: None,
+        }
+    }
+
+    /// Goes on to an image's next difference, if there is one. Call it after the last change.
+    pub fn next_difference(&mut self) -> Result<bool, Error> {
+        if self.is_last_difference() {
+            return Ok(false);
+        }
+        self.later_differences -= 1;
+        let reached = self.header.to.take();
+        self.begin_difference().map_err(|error| match error {
+            Error::Foreign | Error::Image => Error::Malformed("a difference is missing"),
+            error => error,
+        })?;
+        match self.header.from == reached {
+            true => Ok(true),
+            false => Err(Error::Malformed("its differences do not form a chain")),
+        }
+    }
+
+    /// Whether the header is that of the last difference, and so has the disk's final size.
+    pub fn is_last_difference(&self) -> bool {
+        self.later_differences == 0
+    }
+
+    /// What the trailer says, once the stream has ended and has matched its checksum.
+    pub fn origin(&self) -> Option<Origin> {
+        self.origin
     }
 
     /// What the stream says before its changes.
@@ -77,10 +154,7 @@ impl<R: Read> Reader<R> {
         let (tag, declared) = self.next.take().map_or_else(|| self.read_tag(), Ok)?;
         match tag {
             WRITE | ZERO => {}
-            // Streams that were joined with `cat` must not pass for applied.
-            END if self.input.by_ref().bytes().next().transpose()?.is_some() => {
-                return Err(Error::Malformed("more follows its last record"));
-            }
+            END if self.is_last_difference() => return self.read_trailer().map(|()| None),
             END => return Ok(None),
             _ => return Err(Error::Malformed("a name or a size follows its data")),
         }
@@ -109,17 +183,54 @@ impl<R: Read> Reader<R> {
         Ok(data)
     }
 
-    /// Checks all the rest of the stream, without reading the data of its writes.
-    pub fn check(mut self) -> Result<(), Error>
-    where
-        R: Seek,
-    {
-        while self.next_record()?.is_some() {
-            let length = i64::try_from(std::mem::take(&mut self.unread_bytes)).ok();
-            // A seek fails only beyond the largest file.
-            let sought = length.and_then(|length| self.input.seek_relative(length).ok());
-            sought.ok_or(Error::Truncated)?;
+    /// Reads all the rest of the stream, and so checks it.
+    pub fn check(&mut self) -> Result<(), Error> {
+        loop {
+            while self.next_record()?.is_some() {
+                let length = std::mem::take(&mut self.unread_bytes);
+                self.skip(length)?;
+            }
+            if !self.next_difference()? {
+                return Ok(());
+            }
         }
+    }
+
+    fn begin_difference(&mut self) -> Result<(), Error> {
+        let banner = self.read_up_to(BANNER_1.len())?;
+        if !BANNER_1.starts_with(&banner) && !BANNER_2.starts_with(&banner) {
+            return Err(match IMAGE_BANNER.starts_with(&banner) {
+                true => Error::Image,
+                false => Error::Foreign,
+            });
+        }
+        self.has_lengths = banner == BANNER_2;
+        self.header = self.read_header()?;
+        Ok(())
+    }
+
+    fn read_trailer(&mut self) -> Result<(), Error> {
+        // Streams that were joined with `cat` must not pass for applied.
+        const MORE: Error = Error::Malformed("more follows its last record");
+        match self.read_up_to(TRAILER_BANNER.len())? {
+            banner if banner.is_empty() => return Ok(()),
+            banner if !TRAILER_BANNER.starts_with(&banner) => return Err(MORE),
+            _ => {}
+        }
+        let unless_zeros = |field: [u8; 32]| (field != [0; 32]).then_some(field);
+        let origin = Origin {
+            from: unless_zeros(self.read_array()?),
+            from_contents: unless_zeros(self.read_array()?),
+            to: self.read_array()?,
+        };
+        let checksum = self.input.hasher.finalize();
+        if checksum != self.read_array::<32>()? || self.read_array()? != *b"\n" {
+            return Err(Error::Malformed("it does not match its checksum"));
+        }
+        if !self.read_up_to(1)?.is_empty() {
+            return Err(MORE);
+        }
+        self.origin = Some(origin);
         Ok(())
     }
 
@@ -159,7 +270,8 @@ impl<R: Read> Reader<R> {
                 return Ok((tag, declared));
             }
             let length = declared.ok_or(Error::Malformed("a record is of an unknown kind"))?;
-            io::copy(&mut self.input.by_ref().take(length), &mut io::sink())?;
+            // Ceph 16 declares eight bytes for this record, and writes one.
+            self.skip(if tag == PROTECTION { 1 } else { length })?;
         }
     }
 
@@ -175,6 +287,29 @@ impl<R: Read> Reader<R> {
             .ok()
             .filter(|it| !it.contains(char::is_control));
         name.ok_or(Error::Malformed("a snapshot's name is not text"))
+    }
+
+    fn expect(&mut self, banner: &[u8], otherwise: &'static str) -> Result<(), Error> {
+        match self.read_up_to(banner.len())? {
+            found if found == banner => Ok(()),
+            found if banner.starts_with(&found) => Err(Error::Truncated),
+            _ => Err(Error::Malformed(otherwise)),
+        }
+    }
+
+    fn skip(&mut self, length: u64) -> Result<(), Error> {
+        let capacity = length.min(BUFFER_BYTES as u64) as usize;
+        let mut rest = BufReader::with_capacity(capacity, self.input.by_ref().take(length));
+        match io::copy(&mut rest, &mut io::sink())? == length {
+            true => Ok(()),
+            false => Err(Error::Truncated),
+        }
+    }
+
+    fn read_up_to(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        (self.input.by_ref().take(length as u64)).read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
     fn read_u64(&mut self) -> Result<u64, Error> {

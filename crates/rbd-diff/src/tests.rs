@@ -1,6 +1,4 @@
-//! Streams that are written out by hand.
-
-use std::io::Cursor;
+//! Streams that are written out byte by byte, and one that Ceph has written.
 
 use super::*;
 
@@ -23,7 +21,75 @@ const VERSION_2: &[u8] = b"rbd diff v2\n\
     e";
 
 fn check(stream: &[u8]) -> Result<(), Error> {
-    Reader::new(Cursor::new(stream))?.check()
+    Reader::new(stream)?.check()
+}
+
+/// From `rbd export --export-format 2` of Ceph 16.2.15. The disk has three snapshots, of which the first
+/// is protected, and has had 1 MiB, 512 KiB, 4 MiB and 2 MiB.
+const IMAGE: &[u8] = include_bytes!("pacific.export");
+
+const ORIGIN: Origin = Origin {
+    from: Some([1; 32]),
+    from_contents: None,
+    to: [b'e'; 32],
+};
+
+fn with_trailer() -> Vec<u8> {
+    let (mut checksum, body) = (Checksum::default(), &VERSION_1[..VERSION_1.len() - 1]);
+    checksum.add(body);
+    [body, &checksum.into_end(&ORIGIN)].concat()
+}
+
+#[test]
+fn the_format_of_the_trailer_is_pinned_and_it_gives_the_origin() {
+    let stream = with_trailer();
+    let covered = [VERSION_1, b"trailer v1\n", &[1; 32], &[0; 32], &[b'e'; 32]].concat();
+    let checksum = blake3::hash(&covered);
+    assert_eq!(stream, [&covered[..], checksum.as_bytes(), b"\n"].concat());
+
+    for (stream, origin) in [(&stream[..], Some(ORIGIN)), (VERSION_1, None)] {
+        let mut reader = Reader::new(stream).unwrap();
+        reader.check().unwrap();
+        assert_eq!(reader.origin(), origin);
+    }
+}
+
+#[test]
+fn a_stream_with_a_trailer_is_refused_whichever_byte_is_changed_dropped_or_added() {
+    let stream = with_trailer();
+    for at in 0..stream.len() {
+        let (before, after) = (&stream[..at], &stream[at + 1..]);
+        assert!(check(&[before, after].concat()).is_err(), "{at}");
+        for byte in 0..=255 {
+            let (changed, added) = (
+                [before, &[byte], after],
+                [before, &[stream[at], byte], after],
+            );
+            assert_eq!(check(&changed.concat()).is_ok(), byte == stream[at], "{at}");
+            assert!(check(&added.concat()).is_err(), "{at}");
+        }
+        // Without any of its trailer it is a whole stream, as Ceph writes them.
+        let is_truncated = matches!(check(before), Err(Error::Truncated));
+        assert_eq!(is_truncated, at != VERSION_1.len(), "{at}");
+    }
+}
+
+#[test]
+fn an_image_from_ceph_is_read_to_its_last_difference() {
+    let mut reader = Reader::of_image(IMAGE).unwrap();
+    assert_eq!(reader.header().to.as_deref(), Some("_at 10:00"));
+    reader.check().unwrap();
+    assert_eq!(reader.header().size_bytes, 2 << 20);
+
+    assert!(matches!(check(IMAGE), Err(Error::Image)));
+    let check = |image: &[u8]| Reader::of_image(image)?.check();
+    for length in 0..IMAGE.len() {
+        let checked = check(&IMAGE[..length]);
+        assert!(matches!(checked, Err(Error::Truncated)), "{length}");
+    }
+    let mut renamed = IMAGE.to_vec();
+    renamed[IMAGE.iter().position(|&it| it == b'_').unwrap()] = b'-';
+    assert!(check(&renamed).unwrap_err().to_string().contains("chain"));
 }
 
 #[test]

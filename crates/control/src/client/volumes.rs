@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use stonework_map::{Access, Limits, VolumeId};
+use stonework_map::{Access, Limits, PinId, VolumeId};
 
 use super::{Error, ManagerClient, all_pages, reply};
 use crate::message::{AdminRequest, BadMessage, Reply, Request, Stamp};
 use crate::{
-    Placement, Refusal, RefusalKind, SnapshotName, SnapshotState, SnapshotView, VolumeSpec,
-    VolumeView,
+    Placement, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotState, SnapshotView,
+    VolumeSpec, VolumeView,
 };
 
 /// For admins: volumes.
@@ -351,6 +351,21 @@ impl ManagerClient {
             return Err(name.unconfirmed_deletion().into());
         }
         self.check_last_change()
+    }
+
+    /// Has the manager keep where a snapshot's contents come from, for as long as it has the snapshot.
+    pub fn note_origin(
+        &mut self,
+        volume: VolumeId,
+        snapshot: PinId,
+        origin: SnapshotOrigin,
+    ) -> Result<(), Error> {
+        let request = AdminRequest::NoteOrigin {
+            volume,
+            snapshot,
+            origin,
+        };
+        self.admin(request).map(drop)
     }
 
     /// A volume's snapshots, the oldest first.

@@ -201,6 +201,20 @@ impl Manager {
                 snapshots::delete(registry, &name, force)?;
                 return self.list_snapshots(&name.volume);
             }
+            NoteOrigin {
+                volume,
+                snapshot,
+                origin,
+            } => {
+                registry.note_origin(volume, snapshot, origin);
+                audit!(
+                    INFO,
+                    volume_id = volume.0,
+                    snapshot_id = snapshot.0,
+                    "noted a snapshot's origin"
+                );
+                return Ok(Reply::Done);
+            }
             ListSnapshots { volume } => return self.list_snapshots(&volume),
             SelectVolumes {
                 selection,

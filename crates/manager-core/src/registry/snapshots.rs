@@ -4,7 +4,8 @@
 //! it with the record. Its deletion takes the pin's name away, and the pin goes once nothing else needs it.
 
 use stonework_control::{
-    Refusal, Role, SnapshotName, is_temporary_snapshot_name, temporary_snapshot_name,
+    Refusal, RefusalKind, Role, SnapshotName, SnapshotOrigin, is_temporary_snapshot_name,
+    is_unfinished_import, temporary_snapshot_name,
 };
 use stonework_ledger::next;
 use stonework_map::{Pin, PinId, Volume, VolumeId};
@@ -66,6 +67,38 @@ impl Registry {
             self.detach(attachment);
         }
         self.want(volume).deleted_snapshots.push(id);
+    }
+
+    pub(crate) fn note_origin(&mut self, volume: VolumeId, id: PinId, origin: SnapshotOrigin) {
+        if (self.volumes.get(&volume)).is_some_and(|it| it.record.snapshot(id).is_some()) {
+            self.state.origins.insert((volume, id), origin);
+        }
+    }
+
+    /// Drops the origins of the snapshots that the volume's new record lacks.
+    pub(super) fn prune_origins(&mut self, record: &Volume) {
+        let noted = (self.origins).range((record.id, PinId(0))..=(record.id, PinId(u64::MAX)));
+        let gone = noted.filter(|((_, id), _)| record.snapshot(*id).is_none());
+        for key in Vec::from_iter(gone.map(|(&key, _)| key)) {
+            self.state.origins.remove(&key);
+        }
+    }
+
+    /// Refuses a volume that an import is writing, or has left half written.
+    pub(crate) fn check_is_whole(&self, volume: VolumeId) -> Result<(), Refusal> {
+        let entry = &self.volumes[&volume];
+        let taken = entry.record.snapshots().map(|it| &it.name);
+        let names = taken.chain(entry.wanted_snapshots.iter().map(|it| &it.name));
+        let mut marks = names.filter(|name| is_unfinished_import(name));
+        let Some(mark) = marks.find(|name| self.snapshot_named(volume, name).is_some()) else {
+            return Ok(());
+        };
+        let name = &entry.name;
+        let message = format!("an import into {name} has not finished");
+        Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+            "if it has failed or was killed, import again with --overwrite; or go back to what it began \
+             with: `stonework snap rollback {name}@{mark}`, then `stonework snap rm {name}@{mark}`"
+        )))
     }
 
     /// Whether this is the name of a temporary snapshot whose ephemeral client is gone.

@@ -593,6 +593,8 @@ pub struct State {
     pub(crate) shown_findings: Table<(), (u64, Vec<(ServerId, u64)>)>,
     /// What was done to the state while no manager ran, in order. Earlier releases leave these rows alone.
     pub(crate) unlogged_acts: Table<u64, UnloggedAct>,
+    /// What imports and exports have noted of snapshots. Earlier releases leave these rows alone.
+    pub(crate) origins: Table<(VolumeId, PinId), stonework_control::SnapshotOrigin>,
 }
 
 impl State {
@@ -651,6 +653,7 @@ impl State {
             strict_terms: Table::load(b'q', rows)?,
             shown_findings: Table::load(b'f', rows)?,
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
+            origins: Table::load(b'O', rows)?,
         })
     }
 
@@ -672,6 +675,7 @@ impl State {
         self.strict_terms.take_changes(&mut changes);
         self.shown_findings.take_changes(&mut changes);
         self.unlogged_acts.take_changes(&mut changes);
+        self.origins.take_changes(&mut changes);
 
         if self.committed_meta.as_ref() != Some(&self.meta) {
             changes.push((META_KEY.to_vec(), Some(encode(&self.meta))));

@@ -319,6 +319,7 @@ impl Registry {
                 .flat_map(|it| sources(self.state.group(it))),
         );
         self.state.volumes.insert(id, entry);
+        self.prune_origins(&record);
         self.index_volume(id);
         self.events.extend(
             servers

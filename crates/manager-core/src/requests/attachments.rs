@@ -61,6 +61,9 @@ pub(crate) fn attach(
         .hint("attach it read-only, or clone it"));
     }
     super::clones::check_not_rolling_back(registry, volume)?;
+    if snapshot.is_none() && !super::snapshots::is_importer(registry, &node) {
+        registry.check_is_whole(volume)?;
+    }
     let attached_to_node = registry.attachments_of(&node)?.len();
     if registry.nodes[&node].role == Role::Admin {
         let message =

@@ -63,7 +63,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
     })
 }
 
-/// There are none for a request that is no [change](AdminRequest::is_change).
+/// There are none for a request that is no [change](AdminRequest::is_change), or that is true at any time.
 pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target> {
     use AdminRequest::*;
     use stonework_control::TenancyRequest::*;
@@ -145,6 +145,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         ListVolumes { .. }
         | ShowVolume { .. }
         | ListSnapshots { .. }
+        | NoteOrigin { .. }
         | ListServers
         | ListNodes { .. }
         | Status { .. }

@@ -1,6 +1,6 @@
 //! Asking for snapshots, and deleting them. Either is only a wish until a record has it.
 
-use stonework_control::{Refusal, RefusalKind, SnapshotName};
+use stonework_control::{Refusal, RefusalKind, Role, SnapshotName, is_unfinished_import};
 use stonework_map::{Pin, VolumeId};
 
 use crate::audit::audit;
@@ -27,6 +27,11 @@ pub(crate) fn create(
                 .done_already(),
         );
     }
+    if is_unfinished_import(&name.snapshot) {
+        check_is_importers(registry, volume, name)?;
+    } else {
+        registry.check_is_whole(volume)?;
+    }
     let entry = &registry.volumes[&volume];
     if entry.record.pins.len() + entry.wanted_snapshots.len() >= Pin::MAX {
         let message = format!(
@@ -46,6 +51,35 @@ pub(crate) fn create(
     );
     registry.want_snapshot(volume, name.snapshot.clone(), now_seconds);
     Ok(volume)
+}
+
+/// Only the import that holds a volume can mark it as unfinished. So no guest ever writes a marked volume, and
+/// a rollback to a mark undoes only the work of imports.
+fn check_is_importers(
+    registry: &Registry,
+    volume: VolumeId,
+    name: &SnapshotName,
+) -> Result<(), Refusal> {
+    let is_its_own = |node: &str| {
+        is_importer(registry, node)
+            && SnapshotName::of_unfinished_import(&name.volume, node) == *name
+    };
+    if registry
+        .attached(volume)
+        .any(|(_, it)| is_its_own(&it.node))
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "{name} is named like the snapshot of an import, and no such import has the volume"
+    );
+    Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"))
+}
+
+/// Whether the node is the ephemeral client of an import.
+pub(super) fn is_importer(registry: &Registry, node: &str) -> bool {
+    let role = registry.nodes.get(node).map(|it| it.role);
+    role == Some(Role::Ephemeral) && node.starts_with(SnapshotName::IMPORTER_PREFIX)
 }
 
 pub(crate) fn delete(

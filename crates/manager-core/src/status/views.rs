@@ -132,6 +132,7 @@ impl Views<'_> {
                 size_bytes: pin.map_or(entry.size_bytes, |it| it.size_bytes),
                 taken_at_seconds,
                 attachments: attached.map(|(id, it)| self.attachment(id, it)).collect(),
+                origin: (self.registry.origins.get(&(volume, id)).copied()).unwrap_or_default(),
             }
         };
         let taken = (entry.record.snapshots()).map(|it| view(it.id, &it.name, it.taken_at_seconds));

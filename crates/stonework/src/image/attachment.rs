@@ -71,12 +71,12 @@ pub(crate) struct EphemeralAttachment {
 }
 
 impl EphemeralAttachment {
-    /// `purpose` begins the ephemeral client's name, which admins see among a volume's attachments.
-    pub fn begin(config: &NodeConfig, purpose: &str) -> Result<Self> {
+    /// `prefix` begins the ephemeral client's name, which admins see among a volume's attachments.
+    pub fn begin(config: &NodeConfig, prefix: &str) -> Result<Self> {
         let mut admin = config.client()?;
         let key = NodeKey::from_seed(rand::random());
         let alive = Arc::new(());
-        let name = format!("{purpose}-{:08x}", rand::random::<u32>());
+        let name = format!("{prefix}{:08x}", rand::random::<u32>());
         admin.add_node(&name, key.public(), Role::Ephemeral)?;
         let watcher = ManagerClient::new(key.clone(), config.manager.clone());
         let is_alive = Arc::downgrade(&alive);
@@ -235,12 +235,12 @@ impl CopyMonitor<'_> {
 
     /// Runs `copy` on a thread of its own, since nothing can interrupt a wait for a pipe or for
     /// servers that are away.
-    pub(crate) fn watch(
+    pub(crate) fn watch<T: Send + 'static>(
         &mut self,
         volume: Volume,
         size_bytes: Option<u64>,
-        copy: impl FnOnce(&Volume, &ProgressCounters) -> Result<()> + Send + 'static,
-    ) -> Result<CopyProgress> {
+        copy: impl FnOnce(&Volume, &ProgressCounters) -> Result<T> + Send + 'static,
+    ) -> Result<(CopyProgress, T)> {
         let counters = Arc::<ProgressCounters>::default();
         let (sender, outcome) = mpsc::channel();
         let shared = counters.clone();
@@ -272,11 +272,12 @@ impl CopyMonitor<'_> {
             ensure!(!is_interrupted, "interrupted");
             match outcome {
                 Ok(result) => {
-                    return result.map(|()| CopyProgress {
+                    let copied = CopyProgress {
                         size_bytes: Some(done_bytes),
                         done_bytes,
                         data_bytes,
-                    });
+                    };
+                    return result.map(|value| (copied, value));
                 }
                 Err(RecvTimeoutError::Timeout) => (self.progress)(CopyProgress {
                     size_bytes,

@@ -22,7 +22,8 @@ use crate::progress::Progress;
 pub struct ImportArguments {
     /// The volume
     name: String,
-    /// A raw image: a file, a block device, or - for the standard input
+    /// A raw image, or one from `rbd export --export-format 2`: a file, a block device, or - for the
+    /// standard input
     image: PathBuf,
     /// Create the volume
     #[arg(long, conflicts_with = "overwrite")]
@@ -131,13 +132,9 @@ pub fn export(
 
 pub fn import_diff(admin: &Admin, import: ImportDiff) -> Result<()> {
     let (config, name) = (admin.load()?, import.name.clone());
-    let reader = import.open()?;
-    let to = reader
-        .header()
-        .to
-        .as_ref()
-        .map_or(String::new(), |to| format!("@{to}"));
-    let copied = with_monitor(|monitor| import.run(reader, &config, monitor))?;
+    let difference = import.open(&config)?;
+    let to = (difference.header().to.as_ref()).map_or(String::new(), |to| format!("@{to}"));
+    let copied = with_monitor(|monitor| import.run(difference, &config, monitor))?;
     admin.print(&copied, |copied| {
         say!("imported {name}{to}: {}", changes(copied))
     })

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use stonework_client::{Difference, Volume};
-use stonework_control::NodeConfig;
+use stonework_control::{NodeConfig, SnapshotName, SnapshotOrigin, SnapshotView};
 use stonework_map::Access;
 
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
 };
+use super::origin::{Contents, find_snapshot};
 use super::parts::{self, Part};
 use super::sink::{PartialFile, Sink};
 
@@ -48,7 +49,7 @@ impl Export {
             );
         }
         let (sink, partial_file) = Sink::open(&self.image, Some(view.size_bytes), self.overwrite)?;
-        let mut attachment = EphemeralAttachment::begin(config, "export")?;
+        let mut attachment = EphemeralAttachment::begin(config, "export-")?;
         let source = match self.live && !name.contains('@') {
             true => attachment.take_temporary_snapshot(name, &monitor)?,
             false => name.clone(),
@@ -65,10 +66,17 @@ impl Export {
             "{name} has just been changed by another command\nhint: run the export again"
         );
         let volume = attachment.open(&source, &monitor)?;
-        let copy = move |volume: &Volume, counters: &ProgressCounters| {
-            copy(volume, view.size_bytes, sink, counters)
+        // The image may become the start of a chain of differences.
+        let snapshot = match name.parse::<SnapshotName>() {
+            Ok(name) => Some(find_snapshot(&mut admin, &name)?),
+            Err(_) => None,
         };
-        let copied = monitor.watch(volume, Some(view.size_bytes), copy).map_err(
+        let snapshot = snapshot.filter(|it| it.origin.contents.is_none());
+        let contents = snapshot.is_some().then(Contents::default);
+        let copy = move |volume: &Volume, counters: &ProgressCounters| {
+            copy(volume, view.size_bytes, sink, contents, counters)
+        };
+        let (copied, contents) = monitor.watch(volume, Some(view.size_bytes), copy).map_err(
             |error| match error.downcast_ref() {
                 Some(stonework_client::Error::Fenced) if source != *name => anyhow::anyhow!(
                     "the export's snapshot was deleted, as happens when the guest needs its space\n\
@@ -78,6 +86,11 @@ impl Export {
             },
         )?;
         partial_file.map_or(Ok(()), PartialFile::publish)?;
+        if let Some(SnapshotView { id, origin, .. }) = snapshot {
+            let origin = SnapshotOrigin { contents, ..origin };
+            (monitor.await_confirmation(|| admin.note_origin(view.id, id, origin)))
+                .context("the image is whole, but the manager has not noted its digest")?;
+        }
         attachment.end(&monitor).map(|()| copied)
     }
 }
@@ -86,15 +99,20 @@ fn copy(
     volume: &Volume,
     size_bytes: u64,
     mut sink: Sink,
+    mut contents: Option<Contents>,
     counters: &ProgressCounters,
-) -> Result<()> {
+) -> Result<Option<[u8; 32]>> {
     let runs = |offset| parts::data_runs(volume, offset..size_bytes, Difference::Trimmed);
-    parts::read_in_order(volume, size_bytes, counters, runs, |_, part| {
+    parts::read_in_order(volume, size_bytes, counters, runs, |offset, part| {
         let saved = match part {
             Part::Zeros(length) => sink.put_zeros(length),
-            Part::Data(data) => sink.put(&data),
+            Part::Data(data) => {
+                contents.iter_mut().for_each(|it| it.add(offset, &data));
+                sink.put(&data)
+            }
         };
         saved.context("cannot write the image")
     })?;
-    sink.finish().context("cannot write the image")
+    sink.finish().context("cannot write the image")?;
+    Ok(contents.map(Contents::digest))
 }

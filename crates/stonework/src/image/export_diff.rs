@@ -8,9 +8,10 @@ use clap::Args;
 use stonework_client::{Difference, Error, Volume};
 use stonework_control::{NodeConfig, Refusal, RefusalKind, SnapshotName};
 use stonework_map::{Access, PinId};
-use stonework_rbd_diff::{END, Header, Record};
+use stonework_rbd_diff::{Checksum, Header, Origin, Record};
 
 use super::attachment::{CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters};
+use super::origin::identity;
 use super::parts::{self, Part};
 use super::sink::{PartialFile, Sink};
 
@@ -34,7 +35,7 @@ impl ExportDiff {
     pub(super) fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let name = self.name.to_string();
         let (sink, partial_file) = Sink::open(&self.file, None, self.overwrite)?;
-        let mut attachment = EphemeralAttachment::begin(config, "export")?;
+        let mut attachment = EphemeralAttachment::begin(config, "export-")?;
         attachment.attach(&name, Access::ReadOnly, false)?;
         let volume = attachment.open(&name, &monitor)?;
 
@@ -43,13 +44,14 @@ impl ExportDiff {
         let since = from
             .map(|from| self.find_older(&volume, from))
             .transpose()?;
+        let origin = self.origin(config, &volume, since)?;
         let header = Header {
             from: from.map(String::from),
             to: Some(self.name.snapshot),
             size_bytes: volume.size_bytes(),
         };
         let copied = monitor.watch(volume, Some(header.size_bytes), move |volume, counters| {
-            copy(volume, since, &header, sink, counters)
+            copy(volume, since, (&header, &origin), sink, counters)
         });
         let copied = copied.map_err(|error| match error.downcast_ref() {
             Some(Error::Refused) => {
@@ -57,9 +59,26 @@ impl ExportDiff {
             }
             _ => error,
         });
-        let copied = copied.context("the export failed")?;
+        let (copied, ()) = copied.context("the export failed")?;
         partial_file.map_or(Ok(()), PartialFile::publish)?;
         attachment.end(&monitor).map(|()| copied)
+    }
+
+    /// The snapshots are looked up by their ids, since their names may have been given again by now.
+    fn origin(&self, config: &NodeConfig, volume: &Volume, since: Option<PinId>) -> Result<Origin> {
+        let snapshots = config.client()?.list_snapshots(&self.name.volume)?;
+        let find = |id: Option<PinId>| {
+            let found = snapshots.iter().find(|it| Some(it.id) == id);
+            found.context("a snapshot has just been deleted\nhint: see `stonework snap ls`")
+        };
+        let record = volume.credentials().volume;
+        let newer = record.snapshots().find(|it| it.name == self.name.snapshot);
+        let older = since.map(|id| find(Some(id))).transpose()?;
+        Ok(Origin {
+            from: older.map(|it| identity(&config.manager.key, it)),
+            from_contents: older.and_then(|it| it.origin.contents),
+            to: identity(&config.manager.key, find(newer.map(|it| it.id))?),
+        })
     }
 
     fn find_older(&self, volume: &Volume, from: &str) -> Result<PinId> {
@@ -84,27 +103,33 @@ impl ExportDiff {
 fn copy(
     volume: &Volume,
     since: Option<PinId>,
-    header: &Header,
+    (header, origin): (&Header, &Origin),
     mut sink: Sink,
     counters: &ProgressCounters,
 ) -> Result<()> {
     const FAILURE: &str = "cannot write the difference";
-    sink.put(&header.encode()).context(FAILURE)?;
+    let mut checksum = Checksum::default();
+    let mut put = |bytes: &[u8]| {
+        checksum.add(bytes);
+        sink.put(bytes)
+    };
+    put(&header.encode()).context(FAILURE)?;
     let runs = |offset| match since {
         Some(since) => volume.difference(offset, header.size_bytes - offset, since),
         None => parts::data_runs(volume, offset..header.size_bytes, Difference::Unchanged),
     };
     parts::read_in_order(volume, header.size_bytes, counters, runs, |offset, part| {
         let saved = match part {
-            Part::Zeros(length) => sink.put(&Record::Zero(offset..offset + length).encode()),
+            Part::Zeros(length) => put(&Record::Zero(offset..offset + length).encode()),
             Part::Data(data) => {
                 let record = Record::Write(offset..offset + data.len() as u64);
-                sink.put(&record.encode()).and_then(|()| sink.put(&data))
+                put(&record.encode()).and_then(|()| put(&data))
             }
         };
         saved.context(FAILURE)
     })?;
-    sink.put(&[END])
+    // One write takes all of this, since a program of Ceph's closes its pipe after the first byte.
+    sink.put(&checksum.into_end(origin))
         .and_then(|()| sink.finish())
         .context(FAILURE)
 }

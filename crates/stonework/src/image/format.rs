@@ -24,7 +24,7 @@ use Remedy::{Convert, Decompress, Unknown, Unpack};
 /// The name, the offset and the magic number of each format that `file_format` lacks, knows only in
 /// some variants, or knows by too few bytes.
 #[rustfmt::skip]
-const HEADERS: [(&str, usize, &[u8], Remedy); 22] = [
+const HEADERS: [(&str, usize, &[u8], Remedy); 23] = [
     ("qcow", 0, b"QFI\xfb\0\0\0\x01", Convert("qcow")),
     ("qcow2", 0, b"QFI\xfb", Convert("qcow2")),
     ("QED", 0, b"QED\0", Convert("qed")),
@@ -40,6 +40,7 @@ const HEADERS: [(&str, usize, &[u8], Remedy); 22] = [
     ("Proxmox VMA", 0, b"VMA\0", Unpack),
     ("Partclone", 0, b"partclone-image", Unpack),
     ("RBD diff", 0, b"rbd diff v", Unknown),
+    ("RBD image of a later version", 0, b"rbd image v", Unknown),
     ("OpenSSL's encryption", 0, b"Salted__", Unknown),
     ("cpio", 0, b"\xc7\x71", Unpack),
     ("gzip", 0, b"\x1f\x8b\x08", Decompress("zcat")),

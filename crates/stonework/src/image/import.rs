@@ -2,32 +2,35 @@
 //! blocks that are not zeros need to be written.
 //!
 //! A volume that the import creates gets its name only once it is whole. So however the command ends, half an
-//! image never passes for that volume.
+//! image never passes for that volume. One that exists already is [marked](super::unfinished) meanwhile.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Pending, Request, Volume};
 use stonework_control::{
-    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, TENANT_SEPARATOR, VolumeSpec,
-    VolumeView, name,
+    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, SnapshotName, TENANT_SEPARATOR,
+    VolumeSpec, VolumeView, name,
 };
 use stonework_map::{Access, Code};
 
+use super::apply::{Stream, apply};
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, RESTART_SECONDS, node_names,
 };
 use super::source::Source;
+use super::unfinished::{OldData, Unfinished};
 use super::{CHUNK_BYTES, stretches_with_data};
 use crate::volume::ask_patiently;
 
 /// The client library separately bounds the bytes of these writes.
 pub(super) const WRITES_IN_FLIGHT: usize = 512;
+
+const UNREADABLE: &str = "cannot read the image";
 
 const UNFINISHED: &str = "unfinished-";
 
@@ -63,19 +66,34 @@ pub struct NewVolume {
 /// An import whose image has been opened and checked. It has changed nothing yet.
 pub struct OpenedImport {
     import: Import,
-    source: Source,
+    image: Image,
+    /// The disk's size, which a pipe may not tell ahead.
+    size_bytes: Option<u64>,
+}
+
+enum Image {
+    Raw(Source),
+    /// From `rbd export --export-format 2`.
+    Ceph(Box<Stream>),
 }
 
 impl Import {
     /// Reads the start of the image, which may wait for a pipe.
     pub fn open(self) -> Result<OpenedImport> {
         let mut source = Source::open(&self.image)?;
-        if !self.raw {
-            source.check_is_raw()?;
-        }
+        let (size_bytes, image) = if source.is_from_ceph() && !self.raw {
+            let (stream, size_bytes) = source.into_differences().context(UNREADABLE)?;
+            (size_bytes, Image::Ceph(Box::new(stream)))
+        } else {
+            if !self.raw {
+                source.check_is_raw()?;
+            }
+            (source.size_bytes, Image::Raw(source))
+        };
         Ok(OpenedImport {
             import: self,
-            source,
+            image,
+            size_bytes,
         })
     }
 
@@ -162,19 +180,19 @@ impl OpenedImport {
     /// Returns once all is durable, and the volume is detached again.
     pub fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let mut admin = config.client()?;
-        let attachment = EphemeralAttachment::begin(config, "import")?;
-        let (name, image_bytes) = (self.import.volume.clone(), self.source.size_bytes);
+        let attachment = EphemeralAttachment::begin(config, SnapshotName::IMPORTER_PREFIX)?;
+        let (name, image_bytes) = (self.import.volume.clone(), self.size_bytes);
         let Some(new) = &self.import.create else {
             if !self.import.force {
                 monitor.await_killed_copies(&mut admin, &name)?;
             }
             self.import.check_volume(&mut admin, image_bytes)?;
-            return self.fill(&name, attachment, &mut monitor);
+            return self.fill_existing(admin, attachment, &mut monitor);
         };
 
         let draft = self.import.make_draft(&mut admin, new, image_bytes)?;
         let node = attachment.node().to_owned();
-        let filled = self.fill(&draft.name, attachment, &mut monitor);
+        let filled = self.fill_draft(&draft.name, attachment, &mut monitor);
         let copied = filled.map_err(|error| discard(&mut admin, &draft, &node, error))?;
         let published = publish(&mut admin, &draft, &name, &monitor);
         published.map(|()| copied).map_err(|error| match admin.show_volume(&name) {
@@ -187,36 +205,56 @@ impl OpenedImport {
         })
     }
 
-    fn fill(
+    fn fill_draft(
         self,
         name: &str,
         mut attachment: EphemeralAttachment,
         monitor: &mut CopyMonitor,
     ) -> Result<CopyProgress> {
-        let Self { import, source } = self;
-        attachment.attach(name, Access::Exclusive, import.force)?;
+        attachment.attach(name, Access::Exclusive, false)?;
         let volume = attachment.open(name, monitor)?;
-
-        let has_begun = Arc::<AtomicBool>::default();
-        let (is_new, overwrite) = (import.create.is_some(), import.overwrite);
-        let holds_data = format!("{name} holds data\nhint: use --overwrite to destroy that");
-        let begins = has_begun.clone();
-        let copied = monitor.watch(volume, source.size_bytes, move |volume, counters| {
-            ensure!(is_new || overwrite || is_empty(volume)?, holds_data);
-            begins.store(true, Relaxed);
-            if overwrite {
-                volume.trim(0, volume.size_bytes())?;
-            }
-            copy(source, volume, counters)
-        });
-        let copied = copied.map_err(|error| match has_begun.load(Relaxed) && !is_new {
-            true => error.context(format!(
-                "{name} holds only a part of the image, unless another command has taken it over\n\
-                 hint: import it again, with --overwrite"
-            )),
-            false => error,
-        })?;
+        let copied = self.copy(volume, monitor)?;
         attachment.end(monitor).map(|()| copied)
+    }
+
+    fn fill_existing(
+        self,
+        admin: ManagerClient,
+        mut attachment: EphemeralAttachment,
+        monitor: &mut CopyMonitor,
+    ) -> Result<CopyProgress> {
+        let name = &self.import.volume;
+        let view = attachment.attach(name, Access::Exclusive, self.import.force)?;
+        let volume = attachment.open(name, monitor)?;
+        let old_data = if self.import.overwrite {
+            OldData::Destroyed
+        } else {
+            let (_, is_empty) = monitor.watch(volume.clone(), None, |it, _| is_empty(it))?;
+            ensure!(
+                is_empty,
+                "{name} holds data\nhint: use --overwrite to destroy that"
+            );
+            OldData::Kept
+        };
+
+        let unfinished =
+            Unfinished::begin(admin, &attachment, (&view, &volume), old_data, monitor)?;
+        match self.copy(volume, monitor) {
+            Ok(copied) => {
+                unfinished.finish(monitor)?;
+                attachment.end(monitor).map(|()| copied)
+            }
+            Err(error) => Err(unfinished.undo(attachment, error)),
+        }
+    }
+
+    /// The volume must be all zeros.
+    fn copy(self, volume: Volume, monitor: &mut CopyMonitor) -> Result<CopyProgress> {
+        let copy = move |volume: &Volume, counters: &ProgressCounters| match self.image {
+            Image::Raw(source) => copy_raw(source, volume, counters),
+            Image::Ceph(stream) => copy_differences(*stream, volume, counters),
+        };
+        Ok(monitor.watch(volume, self.size_bytes, copy)?.0)
     }
 }
 
@@ -295,17 +333,35 @@ pub(super) fn is_empty(volume: &Volume) -> Result<bool> {
     Ok(true)
 }
 
-/// Writes the blocks that are not zeros, into a volume that is all zeros.
-fn copy(mut source: Source, volume: &Volume, counters: &ProgressCounters) -> Result<()> {
+fn check_fits(image_bytes: u64, volume: &Volume) -> Result<()> {
+    ensure!(
+        image_bytes <= volume.size_bytes(),
+        "the image is larger than the volume, which has {}",
+        Size(volume.size_bytes())
+    );
+    Ok(())
+}
+
+/// The file has no copy of the disk as it is now, but only its history.
+fn copy_differences(
+    mut stream: Stream,
+    volume: &Volume,
+    counters: &ProgressCounters,
+) -> Result<()> {
+    while !stream.is_last_difference() {
+        apply(&mut stream, UNREADABLE, volume, counters)?;
+        stream.next_difference().context(UNREADABLE)?;
+    }
+    check_fits(stream.header().size_bytes, volume)?;
+    apply(&mut stream, UNREADABLE, volume, counters)
+}
+
+/// Writes the blocks that are not zeros.
+fn copy_raw(mut source: Source, volume: &Volume, counters: &ProgressCounters) -> Result<()> {
     let block_len = volume.block_bytes() as usize;
-    let size_bytes = volume.size_bytes();
     let mut writes: VecDeque<Pending> = VecDeque::new();
-    while let Some((offset, mut chunk)) = source.next_chunk().context("cannot read the image")? {
-        ensure!(
-            source.position <= size_bytes,
-            "the image is larger than the volume, which has {}",
-            Size(size_bytes)
-        );
+    while let Some((offset, mut chunk)) = source.next_chunk().context(UNREADABLE)? {
+        check_fits(source.position, volume)?;
         chunk.resize(chunk.len().next_multiple_of(block_len), 0);
         let chunk = Bytes::from(chunk);
         for stretch in stretches_with_data(&chunk, block_len) {

@@ -1,31 +1,38 @@
 //! Applies a difference in Ceph's format to a volume.
 //!
-//! A difference gives the right result only on top of what it starts from. So the volume must have the
-//! older snapshot and must not have changed since, and the newer snapshot is taken only once the whole
-//! difference is applied.
+//! A difference gives the right result only on top of what it starts from. So the volume must have a
+//! [copy](super::origin) of the older snapshot and must not have changed since, and the newer snapshot is taken
+//! only once the whole difference is applied.
+//!
+//! The checksum and the origin come last. A file is read twice, so that a wrong one changes nothing. A pipe is
+//! applied as it comes, and [undone](super::unfinished) if its end shows that it was wrong.
 
-use std::collections::VecDeque;
 use std::fs::File;
-use std::io::Seek;
+use std::io::{self, Cursor, Read, Seek, Write};
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use stonework_client::{Difference, Pending, Request, Volume};
-use stonework_control::{ManagerClient, NodeConfig, Refusal, RefusalKind, SnapshotName};
-use stonework_map::Access;
-use stonework_rbd_diff::{Header, Reader, Record};
-
-use super::CHUNK_BYTES;
-use super::attachment::{
-    CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
+use stonework_client::{Difference, Volume};
+use stonework_control::{
+    ManagerClient, NodeConfig, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotSource,
+    VolumeView, Waiting,
 };
-use super::import::{WRITES_IN_FLIGHT, is_empty};
+use stonework_map::Access;
+use stonework_rbd_diff::{Error, Header, Origin, Reader};
+
+use super::apply::{Stream, apply};
+use super::attachment::{CopyMonitor, CopyProgress, EphemeralAttachment, node_names};
+use super::import::is_empty;
+use super::origin::{self, find_snapshot};
 use super::source::open_input;
+use super::unfinished::{OldData, Unfinished};
 use crate::volume::await_settings;
 
 const UNREADABLE: &str = "cannot read the difference";
+
+/// More than any header of version 1.
+const HEAD_BYTES: u64 = 16 << 10;
 
 #[derive(Args)]
 pub struct ImportDiff {
@@ -36,84 +43,170 @@ pub struct ImportDiff {
     /// Destroy all that the volume holds, for a difference that starts from an empty volume
     #[arg(long)]
     overwrite: bool,
+    /// Take the volume's snapshot for the one that the difference starts from, though it is not known to
+    /// be a copy of that. If their contents differ, the result is garbage
+    #[arg(long)]
+    same_start: bool,
+}
+
+/// A difference whose header has been read.
+pub(super) struct OpenedDifference {
+    stream: Stream,
+    end: End,
+}
+
+/// What is known of a stream's end.
+#[derive(Clone, Copy)]
+enum End {
+    Unread,
+    Checked(Option<Origin>),
+}
+
+impl OpenedDifference {
+    pub fn header(&self) -> &Header {
+        self.stream.header()
+    }
+
+    fn of_file(mut file: File) -> Result<Self> {
+        let _waiting = Waiting::because("the file is being checked");
+        file.rewind()?;
+        let mut reader = Reader::new(&file).context(UNREADABLE)?;
+        reader.check().context(UNREADABLE)?;
+        let end = End::Checked(reader.origin());
+        file.rewind()?;
+        let stream = Stream::new(Box::new(file)).context(UNREADABLE)?;
+        Ok(Self { stream, end })
+    }
 }
 
 impl ImportDiff {
-    /// Reads the header, which may wait for a pipe. A file is checked to its end, so that a damaged one
-    /// changes nothing.
-    pub(super) fn open(&self) -> Result<Reader<File>> {
+    /// Reads the header, which may wait for a pipe. A file is checked to its end.
+    pub(super) fn open(&self, config: &NodeConfig) -> Result<OpenedDifference> {
         let mut file = open_input(&self.file)?;
         if file.metadata()?.is_file() && file.stream_position()? == 0 {
-            Reader::new(&file)
-                .and_then(Reader::check)
-                .context(UNREADABLE)?;
-            file.rewind()?;
+            return OpenedDifference::of_file(file);
         }
-        Reader::new(file).context(UNREADABLE)
+
+        let mut head = Vec::new();
+        (&file).take(HEAD_BYTES).read_to_end(&mut head)?;
+        let size_bytes = match Reader::new(&head[..]) {
+            Ok(reader) => reader.header().size_bytes,
+            Err(Error::Truncated) => u64::MAX,
+            Err(error) => return Err(error).context(UNREADABLE),
+        };
+        let mut pipe = Cursor::new(head).chain(file);
+        if size_bytes <= config.client()?.show_volume(&self.name)?.size_bytes {
+            let stream = Stream::new(Box::new(pipe)).context(UNREADABLE)?;
+            let end = End::Unread;
+            return Ok(OpenedDifference { stream, end });
+        }
+
+        // No rollback undoes a growth, so such a difference must be checked first.
+        let _waiting = Waiting::because("the pipe has not ended yet");
+        let saved = tempfile::tempfile()
+            .and_then(|mut saved| io::copy(&mut pipe, &mut saved).map(|_| saved));
+        OpenedDifference::of_file(saved.with_context(|| {
+            format!(
+                "cannot keep a difference that grows its volume in {}, to check it\n\
+                 hint: set TMPDIR, or run `stonework volume resize {} --size {size_bytes}` first",
+                std::env::temp_dir().display(),
+                self.name
+            )
+        })?)
     }
 
     /// Returns once all is durable, and the volume is detached again.
     pub(super) fn run(
         self,
-        reader: Reader<File>,
+        OpenedDifference { mut stream, end }: OpenedDifference,
         config: &NodeConfig,
         mut monitor: CopyMonitor,
     ) -> Result<CopyProgress> {
-        let (
-            name,
-            Header {
-                from,
-                to,
-                size_bytes,
-            },
-        ) = (&self.name, reader.header().clone());
-        let to = to.map(|snapshot| SnapshotName {
+        let (name, header) = (&self.name, stream.header().clone());
+        let snapshot_named = |snapshot: &String| SnapshotName {
             volume: name.clone(),
-            snapshot,
-        });
+            snapshot: snapshot.clone(),
+        };
         let mut admin = config.client()?;
         monitor.await_killed_copies(&mut admin, name)?;
-        self.check_volume(&mut admin, to.as_ref())?;
+        self.check_volume(&mut admin, header.to.as_ref().map(snapshot_named).as_ref())?;
 
-        let mut attachment = EphemeralAttachment::begin(config, "import")?;
+        let mut attachment = EphemeralAttachment::begin(config, SnapshotName::IMPORTER_PREFIX)?;
         let attached = attachment.attach(name, Access::Exclusive, false)?;
         admin.keep_to(&attached);
         let volume = attachment.open(name, &monitor)?;
-        let remedy = match &from {
-            Some(from) => {
-                format!("run `stonework snap rollback {name}@{from}`, and import it again")
-            }
-            None => "import it again, with --overwrite".into(),
-        };
-        let (checked_name, overwrite) = (name.clone(), self.overwrite);
-        monitor.watch(volume.clone(), Some(size_bytes), move |volume, _| {
+        let (checked_name, from, overwrite) = (name.clone(), header.from.clone(), self.overwrite);
+        monitor.watch(volume.clone(), Some(header.size_bytes), move |volume, _| {
             check_start(volume, &checked_name, from.as_deref(), overwrite)
         })?;
 
-        if volume.size_bytes() < size_bytes {
-            let size_bytes = size_bytes.checked_next_multiple_of(volume.block_bytes().into());
-            let size_bytes = size_bytes.context("the difference is larger than any volume")?;
-            (admin.resize_volume(name, size_bytes, false)).with_context(|| {
-                format!("the difference needs `stonework volume resize {name} --size {size_bytes}`")
-            })?;
-            await_settings(&mut admin, &attached)?;
-            volume.refresh()?;
+        let start = header.from.as_ref().filter(|_| !self.same_start);
+        let start = start.map(|it| find_snapshot(&mut admin, &snapshot_named(it)));
+        let start = start.transpose()?;
+        let check_origin = |origin, monitor: &mut CopyMonitor| match (origin, &start) {
+            (Some(origin), Some(start)) => origin::check_start(&origin, start, config, monitor),
+            _ => Ok(()),
+        };
+        if let End::Checked(origin) = end {
+            check_origin(origin, &mut monitor)?;
         }
+        grow(&mut admin, &attached, &volume, header.size_bytes)?;
 
-        let applied = monitor.watch(volume.clone(), Some(size_bytes), move |volume, counters| {
-            apply(reader, volume, counters)
+        let replaces = overwrite && header.from.is_none();
+        let old_data = match end {
+            End::Checked(_) if replaces => OldData::Destroyed,
+            _ => OldData::Kept,
+        };
+        let target = (&attached, &volume);
+        let unfinished = Unfinished::begin(admin, &attachment, target, old_data, &mut monitor)?;
+        let size_bytes = Some(header.size_bytes);
+        let applied = monitor.watch(volume.clone(), size_bytes, move |volume, counters| {
+            if replaces {
+                volume.trim(0, volume.size_bytes())?;
+            }
+            apply(&mut stream, UNREADABLE, volume, counters).map(|()| stream.origin())
         });
-        let applied = applied
-            .with_context(|| format!("{name} has only a part of the difference\nhint: {remedy}"))?;
-        if let Some(to) = to {
-            let taken = take_snapshot(&mut admin, &to, &volume, &monitor);
-            taken.with_context(|| {
+        let applied = applied.and_then(|(copied, origin)| {
+            match end {
+                End::Unread => check_origin(origin, &mut monitor)?,
+                End::Checked(before) => ensure!(origin == before, "the file has changed meanwhile"),
+            }
+            Ok((copied, origin))
+        });
+        let (copied, origin) = match applied {
+            Ok(applied) => applied,
+            Err(error) => {
+                drop(volume);
+                return Err(unfinished.undo(attachment, error));
+            }
+        };
+
+        let (name, mut admin) = unfinished.finish(&monitor)?;
+        if let Some(snapshot) = header.to {
+            let volume_name = name.clone();
+            let to = SnapshotName {
+                volume: volume_name,
+                snapshot,
+            };
+            let source = origin.map_or(SnapshotSource::Unknown, |it| SnapshotSource::CopyOf(it.to));
+            take_snapshot(&mut admin, &to, source, &volume, &monitor).with_context(|| {
+                let remedy = match &header.from {
+                    Some(from) => {
+                        format!("run `stonework snap rollback {name}@{from}`, and import it again")
+                    }
+                    None => "import it again, with --overwrite".into(),
+                };
                 format!("{name} has the difference, but {to} was not taken\nhint: {remedy}")
             })?;
         }
         // The last handle releases the volume. A detach that came first would fence the log.
         drop(volume);
-        attachment.end(&monitor).map(|()| applied)
+        attachment.end(&monitor)?;
+        if origin.is_none() {
+            let note = "the difference has no checksum and does not say where it comes from, so neither was checked";
+            let _ = writeln!(io::stderr(), "note: {note}");
+        }
+        Ok(copied)
     }
 
     fn check_volume(&self, admin: &mut ManagerClient, to: Option<&SnapshotName>) -> Result<()> {
@@ -145,10 +238,31 @@ impl ImportDiff {
     }
 }
 
+fn grow(
+    admin: &mut ManagerClient,
+    view: &VolumeView,
+    volume: &Volume,
+    size_bytes: u64,
+) -> Result<()> {
+    if volume.size_bytes() >= size_bytes {
+        return Ok(());
+    }
+    let (name, block_bytes) = (&view.name, volume.block_bytes().into());
+    let size_bytes = size_bytes.checked_next_multiple_of(block_bytes);
+    let size_bytes = size_bytes.context("the difference is larger than any volume")?;
+    (admin.resize_volume(name, size_bytes, false)).with_context(|| {
+        format!("the difference needs `stonework volume resize {name} --size {size_bytes}`")
+    })?;
+    await_settings(admin, view)?;
+    volume.refresh()?;
+    Ok(())
+}
+
 /// A snapshot that is taken only after the import has lost the volume could hold another writer's data.
 fn take_snapshot(
     admin: &mut ManagerClient,
     name: &SnapshotName,
+    source: SnapshotSource,
     volume: &Volume,
     monitor: &CopyMonitor,
 ) -> Result<()> {
@@ -163,10 +277,11 @@ fn take_snapshot(
         }
         error => error,
     })?;
-    let check_still_held = |()| Ok(volume.status(0, 1).map(drop)?);
-    let taken = monitor
-        .await_snapshot(admin, &snapshot)
-        .and_then(check_still_held);
+    let (id, contents) = (volume.credentials().volume.id, None);
+    let origin = SnapshotOrigin { source, contents };
+    let taken = (monitor.await_snapshot(admin, &snapshot))
+        .and_then(|()| Ok(volume.status(0, 1).map(drop)?))
+        .and_then(|()| monitor.await_confirmation(|| admin.note_origin(id, snapshot.id, origin)));
     taken.inspect_err(|_| drop(admin.delete_snapshot(name, true)))
 }
 
@@ -202,48 +317,4 @@ fn check_start(volume: &Volume, name: &str, from: Option<&str>, overwrite: bool)
         }
     }
     Ok(())
-}
-
-fn apply(mut reader: Reader<File>, volume: &Volume, counters: &ProgressCounters) -> Result<()> {
-    // A volume cannot shrink, so what lies beyond the difference's size becomes zeros.
-    let Header {
-        from, size_bytes, ..
-    } = reader.header().clone();
-    let kept_bytes = from.map_or(0, |_| size_bytes);
-    volume.trim(kept_bytes, volume.size_bytes().saturating_sub(kept_bytes))?;
-
-    let wait = |pending: Pending| pending.wait().map(drop);
-    let (mut in_flight, mut position) = (VecDeque::new(), 0);
-    while let Some(record) = reader.next_record().context(UNREADABLE)? {
-        // Requests in flight take effect in any order, and a record may cover an earlier one.
-        let (Record::Write(bytes) | Record::Zero(bytes)) = &record;
-        if bytes.start < position {
-            in_flight.drain(..).try_for_each(wait)?;
-        }
-        position = bytes.start;
-
-        while position < bytes.end {
-            let (offset, length) = (position, bytes.end - position);
-            let request = match record {
-                Record::Zero(_) => Request::Trim { offset, length },
-                Record::Write(_) => {
-                    let length = length.min(CHUNK_BYTES - offset % CHUNK_BYTES);
-                    let data = reader
-                        .read_data(length as usize)
-                        .context(UNREADABLE)?
-                        .into();
-                    Request::Write { offset, data }
-                }
-            };
-            position = request.bytes().end;
-            counters.data_bytes.fetch_add(request.data_bytes(), Relaxed);
-            counters.done_bytes.store(position, Relaxed);
-            in_flight.push_back(volume.start(request));
-            if in_flight.len() > WRITES_IN_FLIGHT {
-                in_flight.drain(..1).try_for_each(wait)?;
-            }
-        }
-    }
-    counters.done_bytes.store(size_bytes, Relaxed);
-    Ok(in_flight.into_iter().try_for_each(wait)?)
 }

@@ -4,6 +4,7 @@
 //! ephemeral client, attaches the volume to that, and talks to the servers through the client
 //! library.
 
+mod apply;
 mod attachment;
 mod command;
 mod export;
@@ -11,9 +12,11 @@ mod export_diff;
 mod format;
 mod import;
 mod import_diff;
+mod origin;
 mod parts;
 mod sink;
 mod source;
+mod unfinished;
 
 use std::ops::Range;
 

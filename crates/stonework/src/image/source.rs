@@ -9,8 +9,11 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
+use stonework_control::Waiting;
+use stonework_rbd_diff::{IMAGE_BANNER, Reader};
 
 use super::CHUNK_BYTES;
+use super::apply::Stream;
 use super::format::{SECTOR_BYTES, Start};
 
 pub(crate) struct Source {
@@ -59,6 +62,29 @@ impl Source {
         );
         source.head = Some(head);
         Ok(source)
+    }
+
+    /// Whether this is a file of `rbd export --export-format 2`.
+    pub fn is_from_ceph(&self) -> bool {
+        (self.head.as_ref()).is_some_and(|it| it.starts_with(IMAGE_BANNER))
+    }
+
+    /// The differences in such a file, and the disk's size unless a pipe has yet to tell it. A file is checked
+    /// to its end.
+    pub fn into_differences(mut self) -> Result<(Stream, Option<u64>)> {
+        let mut size_bytes = None;
+        if self.size_bytes.is_some() {
+            let _waiting = Waiting::because("the file is being checked");
+            self.file.rewind()?;
+            let mut reader = Reader::of_image(&self.file)?;
+            reader.check()?;
+            size_bytes = Some(reader.header().size_bytes);
+            self.file.seek(SeekFrom::Start(self.position))?;
+        }
+        let head = io::Cursor::new(self.head.unwrap_or_default());
+        let stream = Stream::of_image(Box::new(head.chain(self.file)))?;
+        let told = (stream.is_last_difference()).then(|| stream.header().size_bytes);
+        Ok((stream, size_bytes.or(told)))
     }
 
     /// Refuses an image in another format. The end of a pipe is left to [`Self::finish`].

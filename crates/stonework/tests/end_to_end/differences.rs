@@ -122,7 +122,7 @@ fn a_difference_is_applied_only_to_what_it_starts_from() {
         ),
         ("volume import-diff /dev/zero copy", "not a difference"),
         ("volume import-diff short copy", "cut short"),
-        ("cat mon tue | volume import-diff - copy", "only a part"),
+        ("cat mon tue | volume import-diff - copy", "more follows"),
         (
             "volume import copy tue --raw --overwrite; volume import-diff mon copy",
             "holds data",
@@ -146,6 +146,88 @@ fn a_difference_is_applied_only_to_what_it_starts_from() {
         "cmp <(volume export vol0@mon -) <(volume export copy@mon -)",
     )
     .succeeds();
+}
+
+/// All that a user can see of a volume, but for the count of its generations.
+fn looks(cluster: &TestCluster, volume: &str) -> String {
+    let line = format!(r#"volume export {volume} - | cksum; "$0" snap ls {volume} --json"#);
+    shell(cluster, &line).succeeds()
+}
+
+#[test]
+fn a_damaged_or_foreign_difference_leaves_the_volume_as_it_was_from_a_file_or_a_pipe() {
+    let cluster = cluster_with_two_snapshots();
+    // The twin differs from vol0 in one block, and has snapshots of the same names.
+    let prepare = r#"volume export-diff vol0@mon mon; volume export-diff vol0@tue tue --from-snap mon
+        volume clone vol0@mon twin; uri=$(volume attach twin)
+        qemu-io -f raw -c 'write -P 7 2M 4K' $uri; "$0" snap create twin@mon
+        qemu-io -f raw -c 'write -P 8 0 1M' $uri; "$0" snap create twin@tue
+        volume export-diff twin@tue foreign --from-snap mon
+        volume resize twin --size 8M; "$0" snap create twin@wed; volume export-diff twin@wed grown --from-snap mon
+        damage() { cp $1 $2; printf X | dd of=$2 bs=1 seek=$3 conv=notrunc; }
+        damage tue bad-data 1000; damage tue bad-size 32; damage mon bad-whole 2000000; head -c -9 tue >cut
+        volume create copy --size 4M; volume import-diff mon copy"#;
+    shell(&cluster, prepare).succeeds();
+    let before = looks(&cluster, "copy");
+    for (file, words) in [
+        ("bad-data", "checksum"),
+        ("bad-size", "checksum"),
+        ("cut", "cut short"),
+        ("foreign", "another volume's snapshot"),
+        ("grown", "another volume's snapshot"),
+    ] {
+        shell(&cluster, &format!("volume import-diff {file} copy")).fails_with(words);
+        shell(&cluster, &format!("cat {file} | volume import-diff - copy")).fails_with(words);
+        assert_eq!(looks(&cluster, "copy"), before, "{file}");
+    }
+    let line = "cat tue | volume import-diff - copy; volume export copy - | cmp - <(volume export vol0@tue -)";
+    shell(&cluster, line).succeeds();
+
+    // Nor does --overwrite destroy anything for a damaged pipe. Nor is a volume's own snapshot taken for another's.
+    cluster.command("volume detach twin").succeeds();
+    let line = r#"for it in mon tue; do "$0" snap rm copy@$it; done; "$0" snap rm twin@tue; "$0" snap rollback twin@mon"#;
+    shell(&cluster, line).succeeds();
+    let before = ["copy", "twin"].map(|it| looks(&cluster, it));
+    shell(
+        &cluster,
+        "cat bad-whole | volume import-diff - copy --overwrite",
+    )
+    .fails_with("held before");
+    shell(&cluster, "volume import-diff tue twin").fails_with("--same-start");
+    assert_eq!(["copy", "twin"].map(|it| looks(&cluster, it)), before);
+    shell(&cluster, "volume import-diff tue twin --same-start").succeeds();
+}
+
+#[test]
+fn a_chain_may_begin_with_a_raw_image_and_go_back_to_its_source() {
+    let cluster = cluster_with_two_snapshots();
+    let line = r#"volume export vol0@mon seed; volume export-diff vol0@tue tue --from-snap mon
+        volume import copy seed --create --size 6M --block-size 64K; "$0" snap create copy@mon
+        printf X | dd of=seed bs=1 seek=3500000 conv=notrunc
+        volume import other seed --create; "$0" snap create other@mon"#;
+    shell(&cluster, line).succeeds();
+    shell(&cluster, "volume import-diff tue other").fails_with("is not a copy");
+    shell(&cluster, "volume import-diff tue copy").succeeds();
+
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+    let line = r#"qemu-io -f raw -c 'write -P 9 8K 64K' $(volume attach copy); "$0" snap create copy@wed
+        volume detach vol0; "$0" snap rollback vol0@tue
+        volume export-diff copy@wed - --from-snap tue | volume import-diff - vol0
+        volume export vol0 - | cmp - <(volume export copy@wed -)"#;
+    shell(&cluster, line).succeeds();
+}
+
+#[test]
+fn ceph_joins_our_differences_and_the_chain_goes_on() {
+    let cluster = cluster_with_two_snapshots();
+    let line = r#""$0" snap create vol0@wed; volume export-diff vol0@tue tue --from-snap mon
+        volume export-diff vol0@mon - | rbd merge-diff --no-progress --conf /dev/null - tue joined
+        volume create copy --size 4M; volume import-diff joined copy 2>said; grep 'no checksum' said
+        volume export copy - | cmp - <(volume export vol0@tue -)
+        volume export-diff vol0@wed - --from-snap tue | volume import-diff - copy
+        volume export copy - | cmp - <(volume export vol0@wed -)"#;
+    shell(&cluster, line).succeeds();
 }
 
 #[test]

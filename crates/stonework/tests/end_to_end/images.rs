@@ -339,6 +339,113 @@ fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keep
 }
 
 #[test]
+fn the_disk_in_an_export_of_cephs_format_2_is_imported() {
+    let cluster = TestCluster::up("--servers 6");
+    let export = include_bytes!("../../../rbd-diff/src/pacific.export");
+    fs::write(cluster.path("in"), export).unwrap();
+    // What a plain `rbd export` gave. The disk has been shrunk twice, which has dropped two more writes.
+    let mut disk = vec![0; 2 * MIB as usize];
+    for (bytes, value) in [
+        (100..700, b'a'),
+        (200..300, b'c'),
+        (1 << 20..(1 << 20) + 100, b'e'),
+    ] {
+        disk[bytes].fill(value);
+    }
+    fs::write(cluster.path("disk"), disk).unwrap();
+
+    let line = "volume import a in --create; volume export a - | cmp - disk
+        cat in | volume import b - --create --size 4M; truncate -s 4M disk; volume export b - | cmp - disk
+        head -c 4M /dev/urandom | volume import b - --overwrite --raw
+        volume import b in --overwrite; volume export b - | cmp - disk";
+    shell(&cluster, line).succeeds();
+    for (line, words) in [
+        (
+            "head -c -1 in >cut; volume import b cut --overwrite",
+            "cut short",
+        ),
+        (
+            "cat cut | volume import c - --create --size 4M",
+            "cut short",
+        ),
+        ("cat in | volume import c - --create --size 1M", "larger"),
+        ("volume import-diff in b", "volume import`"),
+    ] {
+        shell(&cluster, line).fails_with(words);
+    }
+    let line = "volume export b - | cmp - disk; volume import c in --create --raw; volume export c out; head -1 out";
+    assert!(shell(&cluster, line).succeeds().ends_with("rbd image v2\n"));
+}
+
+/// An import into a volume that exists, which has copied a part and waits for more.
+fn half_import_into(cluster: &TestCluster, words: &str, head: &[u8]) -> Child {
+    let mut import = start(cluster, words);
+    // More than the import reads ahead and a pipe holds, so the import is copying when this returns.
+    import.stdin.as_mut().unwrap().write_all(head).unwrap();
+    import
+}
+
+#[test]
+fn nobody_gets_the_half_that_a_killed_import_has_left_in_an_existing_volume() {
+    let cluster = TestCluster::up("--servers 6");
+    let mut admin = cluster.admin().unwrap();
+    let (old, new) = (random(4 * MIB), random(4 * MIB));
+    fs::write(cluster.path("old"), old).unwrap();
+    fs::write(cluster.path("new"), &new).unwrap();
+    let line = r#"volume import v old --create --raw; volume import source new --create --raw
+        "$0" snap create source@s; volume export-diff source@s diff"#;
+    shell(&cluster, line).succeeds();
+    let difference = fs::read(cluster.path("diff")).unwrap();
+
+    let back = r#"mark=v@$("$0" snap ls v | grep -o 'unfinished-import-[0-9a-f]*')
+        "$0" snap rollback $mark; "$0" snap rm $mark; volume export v - | cmp - old"#;
+    let again = "volume import v new --overwrite --raw; volume export v - | cmp - new";
+    for (words, input, remedy) in [
+        ("volume import-diff - v --overwrite", difference, back),
+        ("volume import v - --overwrite --raw", new, again),
+    ] {
+        let mut import = half_import_into(&cluster, words, &input[..3 * MIB as usize]);
+        import.kill().and_then(|()| import.wait()).unwrap();
+        let node = &admin.show_volume("v").unwrap().attachments[0].node;
+        admin.remove_node(node, true).unwrap();
+        for line in [
+            "volume attach v",
+            "volume attach v --mode read-only",
+            "volume attach v --force",
+            "volume export v out",
+            "volume export v out --live",
+            r#""$0" snap create v@half"#,
+        ] {
+            shell(&cluster, line).fails_with("has not finished");
+        }
+        shell(&cluster, remedy).succeeds();
+        assert_eq!(admin.list_snapshots("v").unwrap(), []);
+    }
+    (cluster.command("snap create v@unfinished-import-0123abcd")).fails_with("no such import");
+}
+
+#[test]
+fn an_import_into_an_existing_volume_is_undone_if_interrupted_and_outlasts_a_renaming() {
+    let cluster = TestCluster::up("--servers 6");
+    let data = random(4 * MIB);
+    fs::write(cluster.path("in"), &data).unwrap();
+    cluster.command("volume create v --size 4M").succeeds();
+    let (head, tail) = data.split_at(3 * MIB as usize);
+    let begin = |words| half_import_into(&cluster, words, head);
+    assert!(interrupt(begin("volume import v - --raw")).contains("held before"));
+
+    // An import that has lost the volume neither rolls back nor unmarks the work of the next.
+    let first = begin("volume import v - --raw");
+    let mut second = begin("volume import v - --raw --overwrite --force");
+    assert!(interrupt(first).contains("taken it over"));
+    cluster.command("volume rename v w").succeeds();
+    second.stdin.take().unwrap().write_all(tail).unwrap();
+    assert!(second.wait().unwrap().success());
+    shell(&cluster, "volume export w - | cmp - in").succeeds();
+    assert_eq!(cluster.admin().unwrap().list_snapshots("w").unwrap(), []);
+}
+
+#[test]
 fn a_copy_that_stands_still_says_what_it_waits_for() {
     let cluster = TestCluster::up("--servers 6");
     let feed = "head -c 2M /dev/urandom

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While `import-diff` reads a pipe, a nightly job takes a snapshot of the name in which the difference ends. No fault.
 
-The command may fail, but 0 and 3 mean that the snapshot equals its source (P124, P159, P192). The control has no such job.
+The job must be refused, and the command's 0 and 3 mean that the snapshot equals its source (P124, P159, P192). The control has no such job.
 """
 
 import os
@@ -25,7 +25,8 @@ def case(control: bool) -> str | None:
         with subprocess.Popen(command, stdin=subprocess.PIPE, env=c.env()) as importer:
             importer.stdin.write(file.read_bytes()[: 2 * M])
             if not (control or "--control" in sys.argv):
-                c.sh("snap", "create", "copy@monday")
+                if c.run("snap", "create", "copy@monday")[0] == 0:
+                    return "a snapshot was taken of half a difference"
             importer.communicate(file.read_bytes()[2 * M :], timeout=100)
         say("import-diff has ended with", importer.returncode)
         if importer.returncode in (0, 3) and Nbd(c.attach("copy@monday")).read(0, 4 * M) != data:
