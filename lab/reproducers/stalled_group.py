@@ -8,6 +8,7 @@ With the argument `deep`, a read comes behind 1,024 stalled writes on their own 
 another connection, while stalled writes fill their volume's share of the gateway's memory. Only with `managed` does a manager run.
 """
 
+import select
 import urllib.request
 
 from rig import *
@@ -73,7 +74,8 @@ with Cluster(servers=12, capacity=[2048 * M] * 12, gateway_toml="workers = 1") a
     for writes in [range(7), range(7, 8)]:
         for index in writes:
             guest.s.sendall(Nbd.head(WRITE, (2 + index) * M, M) + b"C" * M)
-        time.sleep(1)
+        # The first small write is stalled too. A manager may end the stall.
+        c.wait(lambda: c.metric(0, "requests_in_progress") > writes.stop or replies or select.select([guest.s], [], [], 0)[0])
         results.append(others_end(4096))
         say(f"with {writes.stop} MiB stalled, a healthy read, a healthy write and a stalled volume's read end:", results[-1])
 
