@@ -11,7 +11,7 @@ So are those in `finds/`, unless root plays them and may make namespaces. With -
 A line may begin with its usual duration, as in `[120 s] COMMAND`. The longest start first, so that none ends long after the rest.
 
 stonework and stonework-lab must be on the PATH. Each schedule gets a temporary directory, and 200 ports from $PORT up.
-Where the kernel allows it, each also gets a loopback device and mounts of its own, so that it can run beside other tests.
+Where the kernel allows it, each also gets a loopback device, mounts and a disk of its own, so that it can run beside other tests.
 """
 
 import argparse

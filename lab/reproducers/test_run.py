@@ -7,6 +7,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from sandbox import Sandbox
+
 HERE = Path(__file__).resolve().parent
 
 # It stands for a process that panics, as crates/crash tests it.
@@ -57,6 +59,11 @@ with Cluster(servers=0, gateways=0) as c:
     def test_a_skipped_case_fails_only_where_nothing_may_be_skipped(self) -> None:
         self.check(play("exit 77"), 0, "1 not run")
         self.check(play("exit 77", "--skip-nothing"), 1, "no case may be skipped")
+
+    @unittest.skipIf(not Sandbox.probe().has_disks, "only root can mount disks")
+    def test_a_case_has_an_empty_disk_of_a_fixed_size(self) -> None:
+        script = 'df --output=size,used --block-size=G "$TMPDIR" | tail -1 | xargs; fallocate -l 2G "$TMPDIR/file"; exit 1'
+        self.check(play(script, "--repeat", "3", expected="63G 1G"), 0, "3 passed")
 
     def test_a_trial_plays_on_its_own_cores_beside_busy_loops(self) -> None:
         script = """
