@@ -94,11 +94,10 @@ pub fn revoke_among(
         return None;
     }
     let is_full = volume.grants.fenced.len() >= max_fenced;
-    let mut next =
-        match volume.is_shared() && (may_write && !mutant!(detaches_without_close) || is_full) {
-            true => fence(volume),
-            false => copy(volume),
-        };
+    let mut next = match volume.is_shared() && (may_write || is_full) {
+        true => fence(volume),
+        false => copy(volume),
+    };
     if is_full {
         next.grants = Grants {
             epoch: next.revision,

@@ -56,7 +56,9 @@ impl LogPlacer<'_> {
     pub(crate) fn plan(&self, volume: &Volume) -> Option<LogPlan> {
         let servers = self.choose(volume, true);
         let quota_bytes = self.quota_on(volume, &servers);
-        (quota_bytes >= min_quota_bytes(volume)).then(|| self.plan_on(&servers, quota_bytes))
+        let is_fixed = self.registry.overrides.log_quota_bytes.is_some();
+        (quota_bytes >= min_quota_bytes(volume) || is_fixed)
+            .then(|| self.plan_on(&servers, quota_bytes))
     }
 
     /// The log that a commit leaves to its writer. No commit waits for room: the old log's is there.
@@ -91,6 +93,9 @@ impl LogPlacer<'_> {
         let Self {
             registry, liveness, ..
         } = *self;
+        if !registry.overrides.log_servers.is_empty() {
+            return self.choose_as_told(volume);
+        }
         let mut nearness = BTreeMap::<ServerId, usize>::new();
         // A volume counts for its first host alone. A shared one would otherwise draw the logs of all its
         // hosts to the same servers.
@@ -175,6 +180,20 @@ impl LogPlacer<'_> {
         ideal.unwrap_or_else(|| best_of(registry.servers.keys().copied().collect()))
     }
 
+    fn choose_as_told(&self, volume: &Volume) -> Vec<ServerId> {
+        let mut servers = Vec::from_iter(self.registry.servers.keys().copied());
+        servers.sort_by_cached_key(|&it| {
+            let rank = self.registry.overrides.log_rank(it);
+            (
+                rank,
+                !self.liveness.is_probably_up(it),
+                placement_hash(volume.revision, it),
+            )
+        });
+        servers.truncate(volume.code.log().width());
+        servers
+    }
+
     /// What the server could give to the volume's next log, which replaces any that it has there.
     fn room_on(&self, volume: &Volume, server: ServerId) -> u64 {
         let own_bytes = volume
@@ -188,6 +207,9 @@ impl LogPlacer<'_> {
     /// opened before this one has to shrink. Its holder may refuse to, so the last of a server's room is
     /// only for logs of the least size.
     fn quota_on(&self, volume: &Volume, servers: &[ServerId]) -> u64 {
+        if let Some(quota_bytes) = self.registry.overrides.log_quota_bytes {
+            return quota_bytes;
+        }
         let at = |&server: &ServerId| {
             let room_bytes = self.room_on(volume, server);
             if room_bytes < min_quota_bytes(volume) && is_undersized_for_logs(self.registry, server)

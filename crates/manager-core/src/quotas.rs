@@ -277,6 +277,10 @@ impl Quotas {
         needed_parts: u64,
         wished_parts: u64,
     ) -> Result<(), Reclaiming> {
+        if let Some(fixed) = registry.overrides.quota {
+            fixed.grant(next, wished_parts.max(needed_parts));
+            return Ok(());
+        }
         let limit_parts = limit_parts(registry, next);
         let needed_parts = needed_parts.min(limit_parts);
         let mut granted = next.clone();
@@ -375,7 +379,8 @@ impl Quotas {
         needed_parts: u64,
         wished_parts: u64,
     ) {
-        if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) {
+        let is_fixed = registry.overrides.quota.is_some();
+        if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) && !is_fixed {
             let due_parts = wished_parts.min(fair_parts(registry, next, needed_parts));
             let short = self.raise(registry, next, due_parts, Purpose::Wish);
             let share_parts = due_parts.saturating_sub(need(next, live_parts(next)));
@@ -594,6 +599,9 @@ impl Quotas {
     /// Servers allocate what they promise, so an idle volume gives much garbage back unasked. So does
     /// every volume on a server whose capacity has been lowered below its promises.
     fn sweep(&mut self, registry: &Registry) {
+        if registry.overrides.quota.is_some() {
+            return;
+        }
         self.unyielding.clear();
         self.shrunken.extend(registry.servers.keys());
 
@@ -659,6 +667,9 @@ impl Quotas {
         next: &Volume,
     ) {
         self.needs.remove(&next.id);
+        if registry.overrides.quota.is_some() {
+            return;
+        }
         let least_parts = need(next, live_parts(next));
         let peak_parts = self.peaks.entry(next.id).or_default();
         *peak_parts = least_parts
@@ -689,12 +700,13 @@ impl Quotas {
         };
         let ends_round = self.shrinking.get(&next.id).is_some_and(is_over);
         let is_wanted = ends_round || has_surplus || next.is_idle();
-        if !is_wanted {
+        let fixed = registry.overrides.quota;
+        if !fixed.map_or(is_wanted, |it| it.is_lowered && next.log.sharing.is_none()) {
             return;
         }
 
         self.peaks.remove(&next.id);
-        let ahead_parts = match ends_round || next.is_idle() {
+        let ahead_parts = match ends_round || next.is_idle() || fixed.is_some() {
             true => 0,
             false => ahead_parts(registry, next) / 4,
         };

@@ -36,6 +36,7 @@ use stonework_map::{
     Afterwards, Commit, Generation, GoodSignatures, Grants, LogId, LostMembers, Mode, Petition,
     PinId, PublicKey, User, Volume, VolumeId,
 };
+use stonework_mutant::mutant;
 use stonework_task::PetitionId;
 
 use crate::heartbeats::Heartbeats;
@@ -541,6 +542,9 @@ impl Records {
                 work.stage = Stage::AwaitingGroup
             }
             Relearned::Record(record) if is_doubted => parts.registry.adopt_volume(record),
+            Relearned::Proposal(found) if is_doubted && mutant!(trusts_proposal) => {
+                parts.registry.adopt_proposal(found.volume)
+            }
             Relearned::Proposal(found) if is_doubted => {
                 work.stage = parts.propose(found.volume, Cause::Relearned, None)
             }
@@ -829,7 +833,7 @@ impl Parts<'_> {
 
     fn open(&mut self, volume: &Volume, user: User, after: Generation) -> Outcome {
         let steward = self.registry.meta.manager;
-        if volume.generation != after
+        if volume.generation != after && !mutant!(late_open)
             || user.key == steward && !self.upkeep.is_settling(volume.id, after)
         {
             return Outcome::Nothing;

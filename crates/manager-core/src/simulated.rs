@@ -8,10 +8,16 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Request, Response};
-use stonework_map::{Credentials, Group, NodeKey, PublicKey, ServerId, Verified, VolumeStatus};
+use stonework_control::{Attachment, AttachmentId};
+use stonework_map::{
+    Credentials, Group, NodeKey, PinId, PublicKey, ServerId, Verified, Volume, VolumeId,
+    VolumeStatus,
+};
 
-use crate::manager::Manager;
+use crate::manager::{Intervention, Manager};
+use crate::overrides::Overrides;
 use crate::registry::State;
+use crate::requests::attachments;
 use crate::settings::Settings;
 use crate::steward::{StewardCommand, StewardReport};
 
@@ -27,6 +33,8 @@ pub struct SimulatedSettings {
     pub shards_per_server: usize,
     /// So many volumes are reviewed twice a second. With a few, a small cluster waits as a fleet does.
     pub reviews_per_tick: usize,
+    /// How many groups a server may be joining at once. With none, the planner begins no move of its own.
+    pub moves_per_server: usize,
 }
 
 /// The rows of a simulated manager's database, as of one moment.
@@ -90,6 +98,44 @@ impl Simulated {
         simulated
     }
 
+    /// Starts another manager with this one's key and file, on a copy of its database. It has no overrides.
+    pub fn successor(&self, copy: DatabaseCopy, provenance: Provenance, now: Instant) -> Self {
+        let rows = Vec::from_iter(copy.0.clone());
+        let mut state =
+            State::load(&rows, self.key.public()).expect("the rows are this manager's own");
+        match provenance {
+            Provenance::Snapshot => {}
+            Provenance::Copy => state.doubt(&self.admins),
+            Provenance::Backup => state.begin_recovery(),
+        }
+        let wall_clock = now - self.origin;
+        Self {
+            manager: start(
+                state,
+                &self.key,
+                &self.admins,
+                self.settings,
+                wall_clock,
+                now,
+            ),
+            key: self.key.clone(),
+            admins: self.admins.clone(),
+            rows: copy,
+            commands: Vec::new(),
+            ..*self
+        }
+    }
+
+    /// Takes these choices from the manager, and gives all others back.
+    pub fn set_overrides(&mut self, overrides: &Overrides) {
+        self.manager.set_overrides(overrides);
+    }
+
+    /// Returns whether the manager's state has allowed it.
+    pub fn intervene(&mut self, intervention: Intervention, now: Instant) -> bool {
+        self.manager.intervene(intervention, now)
+    }
+
     /// Adds an admin to the manager's file, which it reads at its next start.
     pub fn list_admin(&mut self, key: PublicKey) {
         self.admins.push(key);
@@ -117,24 +163,7 @@ impl Simulated {
 
     /// The same on another database.
     pub fn start_on(&mut self, copy: DatabaseCopy, provenance: Provenance, now: Instant) {
-        let rows = Vec::from_iter(copy.0.clone());
-        let mut state =
-            State::load(&rows, self.key.public()).expect("the rows are this manager's own");
-        match provenance {
-            Provenance::Snapshot => {}
-            Provenance::Copy => state.doubt(&self.admins),
-            Provenance::Backup => state.begin_recovery(),
-        }
-        self.manager = start(
-            state,
-            &self.key,
-            &self.admins,
-            self.settings,
-            now - self.origin,
-            now,
-        );
-        self.rows = copy;
-        self.commands.clear();
+        *self = self.successor(copy, provenance, now);
     }
 
     /// Takes a request on a link that is owed no answer.
@@ -206,6 +235,55 @@ impl Simulated {
             .map(|record| &record.0)
     }
 
+    /// The newest record of each volume, deleted or not.
+    pub fn records(&self) -> impl Iterator<Item = &Verified<Volume>> {
+        let volumes = self.manager.registry().volumes.values();
+        volumes.map(|it| &it.record.0)
+    }
+
+    /// Whether the manager waits for an admin to resume it.
+    pub fn is_recovering(&self) -> bool {
+        !self.manager.registry().is_current()
+    }
+
+    /// Whether an admin must confirm the volume's name.
+    pub fn doubts_name(&self, volume: VolumeId) -> bool {
+        self.manager.registry().doubts_name(volume)
+    }
+
+    /// Something that the manager has begun or been asked for, and that would end if all were well.
+    pub fn unfinished_work(&self) -> Option<String> {
+        self.manager.unfinished_work()
+    }
+
+    /// The volume's newest credentials, unless the manager has yet to relearn them.
+    pub fn credentials(&self, volume: VolumeId) -> Option<Credentials> {
+        let registry = self.manager.registry();
+        (!registry.volumes.get(&volume)?.needs_relearning).then(|| registry.credentials(volume))
+    }
+
+    /// The same for the node that has this attachment.
+    pub fn credentials_of(&self, id: AttachmentId) -> Option<Credentials> {
+        let registry = self.manager.registry();
+        let volume = registry.attachments.get(&id)?.volume;
+        (!registry.volumes[&volume].needs_relearning).then(|| registry.credentials_of(id))
+    }
+
+    /// Whether the manager knows of the attachment.
+    pub fn has_attachment(&self, id: AttachmentId) -> bool {
+        self.manager.registry().attachments.contains_key(&id)
+    }
+
+    /// The attachments of the node with this name, as it would be told of them.
+    pub fn attachments_of(&self, node: &str) -> Vec<Attachment> {
+        attachments::list(self.manager.registry(), node).map_or(Vec::new(), |it| it.list)
+    }
+
+    /// The pin of the snapshot with this name, whether that is taken or pending.
+    pub fn snapshot_named(&self, volume: VolumeId, name: &str) -> Option<PinId> {
+        self.manager.registry().snapshot_named(volume, name)
+    }
+
     /// The newest credentials of each volume, deleted or not.
     pub fn volumes(&self) -> impl Iterator<Item = Credentials> {
         let registry = self.manager.registry();
@@ -226,7 +304,7 @@ fn start(
         stall: given.grace,
         holder_grace: given.holder_grace,
         max_down: None,
-        moves_per_server: 2,
+        moves_per_server: given.moves_per_server,
         max_provisioned_percent: None,
         shards_per_server: given.shards_per_server,
         reviews_per_tick: given.reviews_per_tick,

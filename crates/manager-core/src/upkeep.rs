@@ -520,21 +520,46 @@ impl Upkeep {
                 "the steward deposes a holder that is silent, or does not commit"
             );
         }
-        let stretch = self.watches.get(&id).map_or(1, Watch::stretch);
-        self.settling.insert(
-            id,
-            Settling {
-                after: volume.generation,
-                progressed_at: now,
-                stretch,
-                has_committed: false,
-                is_for_holder: !is_abandoned,
-            },
-        );
-        self.last_settled = id;
         if should_flatten {
             self.watch(id).flattened = Some((volume.ancestry.flattened_blocks, now));
         }
+        self.begin_settling(registry, id, !is_abandoned, now, commands);
+    }
+
+    /// Sends the steward unless it is at work, without the patience that a holder is owed.
+    pub(crate) fn send_steward(
+        &mut self,
+        registry: &Registry,
+        id: VolumeId,
+        now: Instant,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let volume = registry.volume(id);
+        let is_at_work = |it: &Settling| {
+            it.after == volume.generation || volume.is_used_by(&registry.meta.manager)
+        };
+        if !self.settling.get(&id).is_some_and(is_at_work) {
+            self.begin_settling(registry, id, false, now, commands);
+        }
+    }
+
+    fn begin_settling(
+        &mut self,
+        registry: &Registry,
+        id: VolumeId,
+        is_for_holder: bool,
+        now: Instant,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let settling = Settling {
+            after: registry.volume(id).generation,
+            progressed_at: now,
+            stretch: self.watches.get(&id).map_or(1, Watch::stretch),
+            has_committed: false,
+            is_for_holder,
+        };
+        self.settling.insert(id, settling);
+        self.last_settled = id;
         commands.push(StewardCommand::Settle(registry.credentials(id)));
     }
 

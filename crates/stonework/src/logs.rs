@@ -163,6 +163,7 @@ mod tests {
             holder_grace: Duration::ZERO,
             shards_per_server: 1,
             reviews_per_tick: 1024,
+            moves_per_server: 2,
         };
         let mut manager = Simulated::new(admin.clone(), settings, now);
         let call = |manager: &mut Simulated, key, request| {

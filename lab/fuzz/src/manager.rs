@@ -97,6 +97,7 @@ impl Cluster {
             holder_grace: grace,
             shards_per_server: 2,
             reviews_per_tick: 1024,
+            moves_per_server: 2,
         };
         let mut cluster = Self {
             manager: Simulated::new(key(ADMIN), settings, now),

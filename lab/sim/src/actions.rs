@@ -8,13 +8,12 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_lab_lying_host::Misdeed;
-use stonework_ledger::next;
-use stonework_map::{PinId, ServerId, Volume};
+use stonework_manager_core::{Intervention, Provenance};
+use stonework_map::ServerId;
 use stonework_storage::Storage;
 use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
-use crate::judge::Snapshot;
 use crate::{Lie, LyingHost, NodeId, Site, World};
 
 /// A write of this many blocks goes straight into a segment.
@@ -102,7 +101,7 @@ actions! {
     Tidy,
     /// The servers report, and those that have started are admitted.
     Admit,
-    /// The holder gets the newest credentials, and the steward does what nobody else will.
+    /// The hosts get the newest credentials, an admin resumes the manager, and that looks after the volume.
     Notify,
     /// A server begins to lie, within the bound.
     Corrupt,
@@ -126,6 +125,8 @@ actions! {
     Outage,
     /// A new manager starts from the copy of the database.
     Restore,
+    /// The same, but the manager is not told that its database is old, or only that it is a copy.
+    Revert,
     /// Some seconds pass.
     Wait,
     /// The oldest step that is held up goes on.
@@ -148,8 +149,8 @@ impl Action {
                 Open, Learn, Propose, List, Fetch, Put, Amend, Submit, Answer,
             ],
             LiarTakeover | Detach | Delete | Grow => &[Propose],
-            Tidy | Admit => &[Orders, Get],
-            Restore => &[Promise, Propose, Answer],
+            Tidy | Admit => &[Report, Orders, Get],
+            Restore | Revert => &[Promise, Propose, Answer],
             _ => &Site::ALL,
         }
     }
@@ -204,8 +205,7 @@ impl World {
             Action::Kill => self.kill(newest?),
             Action::Reopen => _ = self.start_holder(),
             Action::Takeover => {
-                self.manager().filter(|manager| manager.is_ready())?;
-                self.attach();
+                self.attach()?;
                 self.start_holder();
             }
             Action::Wait => {
@@ -223,48 +223,31 @@ impl World {
     }
 
     fn act_on_the_manager(&mut self, action: Action) -> Option<()> {
-        let pins: Vec<_> = self
-            .judge
-            .borrow()
-            .latest_record()
-            .pins
-            .iter()
-            .map(|pin| pin.id)
-            .collect();
+        let volume = self.volume();
         match action {
-            Action::Move => {
-                self.facts.borrow_mut().unwanted_log =
-                    Some(self.judge.borrow().latest_record().log.id)
-            }
-            Action::Replace => self.manager()?.replace_a_member()?,
+            Action::Move => self.intervene(Intervention::RetireLog(volume))?,
+            Action::Replace => self.replace_a_member()?,
             Action::Notify => {}
-            Action::Snapshot => self.ask_for_snapshot(),
+            Action::Snapshot => _ = self.ask_for_snapshot()?,
             Action::Grow => {
                 let factor = self.pick([2, 2, 300])?;
-                return self.with_manager(|manager| {
-                    manager.change(move |present| {
-                        let size_bytes = present.volume.size_bytes * factor;
-                        let next = next::copy(&present.volume);
-                        (size_bytes <= Volume::MAX_BYTES).then_some(Volume { size_bytes, ..next })
-                    })
-                });
+                return self.grow(factor);
             }
-            Action::Detach => {
-                self.with_manager(|manager| {
-                    manager.change(|present| Some(next::fence(&present.volume)))
-                })?;
-                self.facts.borrow_mut().attached = None;
+            Action::Detach => return self.detach_from(None),
+            Action::Delete => return self.delete_oldest_snapshot(),
+            Action::Inspect => {
+                let record = self.judge.borrow().latest_record().clone();
+                record.snapshots().for_each(|pin| _ = self.inspect(pin.id));
                 return Some(());
             }
-            Action::Delete => {
-                let record = self.judge.borrow().latest_record().clone();
-                return self.delete_pin(record.pins.iter().find(|pin| !record.is_fork(pin))?.id);
+            Action::Reclose => return self.with_manager(|it| it.to_settle = Some(volume)),
+            Action::Outage if self.managers.leader.is_some() => self.stop_manager(),
+            Action::Outage => self.start_manager(),
+            Action::Restore if !self.setup.loses_logs => self.restore_manager(Provenance::Backup),
+            Action::Revert if !self.setup.loses_logs => {
+                let provenance = self.pick([Provenance::Snapshot, Provenance::Copy])?;
+                self.restore_manager(provenance)
             }
-            Action::Inspect => return pins.into_iter().try_for_each(|pin| self.inspect(pin)),
-            Action::Reclose => return self.with_manager(|manager| manager.settle()),
-            Action::Outage if self.leader.is_some() => self.stop_manager(),
-            Action::Outage => self.start_manager(false),
-            Action::Restore if !self.setup.loses_logs => self.start_manager(true),
             _ => return None,
         }
         self.notify()
@@ -319,54 +302,13 @@ impl World {
         Some(())
     }
 
-    /// What a manager does by itself: it tells a correct holder what it wants, and otherwise sends the steward.
+    /// What happens by itself unless the run goes step by step, and the end of a recovery.
     pub(crate) fn notify(&mut self) -> Option<()> {
-        if self.facts.borrow().sharers.are_in_charge() {
-            return self.notify_sharers();
-        }
-        let credentials = self
-            .manager()
-            .filter(|manager| manager.is_ready())?
-            .credentials();
-        let (attached, holders) = (self.facts.borrow().attached, self.holders());
-        for &node in &holders {
-            if Some(self.nodes[&node].key) == attached {
-                self.tell_holder(node, |holder| holder.update(credentials.clone()));
-            }
-        }
-
-        let volume = &credentials.volume;
-        let is_looked_after = self
-            .judge
-            .borrow()
-            .user()
-            .is_some_and(|user| holders.contains(&user))
-            && attached.is_some_and(|key| volume.is_used_by(&key));
-        let is_behind = |share: &stonework_map::Share| {
-            credentials
-                .group(share.group)
-                .is_some_and(|group| group.epoch > share.epoch)
-        };
-        let has_work = volume.log.is_fenced
-            || !credentials.demands.pins.is_empty()
-            || volume.is_overcounted()
-            || volume.is_flattening()
-            || volume.shares.iter().any(is_behind);
-        if has_work && !is_looked_after {
-            self.with_manager(|manager| manager.settle());
-        }
+        self.resume();
+        self.watch_all();
+        self.intervene(Intervention::Review(self.volume()))?;
+        self.watch_all();
         Some(())
-    }
-
-    pub(crate) fn ask_for_snapshot(&mut self) {
-        let mut judge = self.judge.borrow_mut();
-        let now = judge.history.tick();
-        let snapshot = Snapshot {
-            times: now..now,
-            ..Snapshot::default()
-        };
-        judge.snapshots.insert(PinId(now), snapshot);
-        self.facts.borrow_mut().wanted_pins.push(PinId(now));
     }
 
     fn lie(&mut self) -> Option<()> {
@@ -377,8 +319,7 @@ impl World {
 
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
         let known = self.judge.borrow().segments.clone();
-        let manager = self.manager().filter(|_| self.rng.random_ratio(1, 4));
-        let news = manager.map(|manager| manager.credentials());
+        let news = self.credentials().filter(|_| self.rng.random_ratio(1, 4));
         let misdeed = async |host: LyingHost| {
             news.into_iter().for_each(|news| host.overhear(news));
             Misdeed { host, rng, known }.commit().await
@@ -389,7 +330,7 @@ impl World {
 
     /// A member of the newest log or of the first group loses its rows, if the manager can notice that.
     fn lose_log(&mut self, member: ServerId) -> Option<()> {
-        let group = self.facts.borrow().groups[0].clone();
+        let group = self.judge.borrow().groups[0].clone();
         let other = self.pick(&group.members)?.endpoint.server;
         let server = self.pick([member, member, other])?;
         if self.rng.random() {
@@ -398,18 +339,6 @@ impl World {
         let is_emptied = !self.machine(server).is_image_behind || self.rng.random_ratio(1, 4);
         self.lose_rows(server, is_emptied);
         Some(())
-    }
-
-    pub(crate) fn delete_pin(&mut self, id: PinId) -> Option<()> {
-        self.with_manager(|manager| {
-            manager.change(move |present| {
-                let mut next = next::copy(&present.volume);
-                next::unpin(&mut next, |pin| {
-                    pin.id == id && !present.volume.is_fork(pin)
-                });
-                Some(next)
-            })
-        })
     }
 
     fn pick<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {
@@ -432,7 +361,7 @@ impl World {
         if faulty.len() >= self.setup.code.faults() {
             return self.pick(faulty);
         }
-        let group = self.facts.borrow().groups[0].clone();
+        let group = self.judge.borrow().groups[0].clone();
         self.pick(
             group
                 .members

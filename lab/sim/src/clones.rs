@@ -7,98 +7,68 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use stonework_ledger::next;
-use stonework_map::{PinId, Share, Verified, Volume, VolumeId};
+use stonework_control::SnapshotName;
+use stonework_control::message::AdminRequest;
+use stonework_map::PinId;
 
-use crate::manager::{Facts, sign};
 use crate::world::Role;
-use crate::{Action, Story, World};
+use crate::{Action, NodeId, Story, World};
 
 /// The seeds from this one on begin with a clone, and go on in either mode.
 pub const FIRST_CLONED_SEED: u64 = 1_000_000_000_000_000;
 
-impl Facts {
-    /// Deletes the remnants that the volume no longer needs, and has the others name their groups' epochs.
-    pub fn review_ancestors(&mut self, volume: &Volume) {
-        for ancestor in self.ancestors.iter_mut().filter(|it| !it.is_deleted) {
-            let mut next = next::copy(ancestor);
-            for share in &mut next.shares {
-                share.epoch = self.groups[share.group.0 as usize - 1].epoch;
-            }
-            if volume.ancestors().iter().all(|it| it.volume != ancestor.id) {
-                *ancestor = sign(next::delete(ancestor));
-            } else if next.shares != ancestor.shares {
-                *ancestor = sign(next);
-            }
-        }
-    }
-}
-
 impl World {
-    /// Deletes the volume, ends its hosts, and goes on with a clone of its snapshot. The clone does not write
+    /// Clones a snapshot, deletes the volume, ends its hosts, and goes on with the clone. That does not write
     /// to so many of the first groups.
     pub fn clone_snapshot(&mut self, pin: PinId, skipped_groups: usize) -> Option<()> {
-        let (manager, parent) = (self.manager()?, self.judge.borrow().latest_record().clone());
-        if !self.facts.borrow().wanted_pins.is_empty() {
+        self.resume()?;
+        // The judge follows one line of revisions, and a clone's go on from the manager's record.
+        let (parent, latest) = (
+            self.credentials()?,
+            self.judge.borrow().latest_record().clone(),
+        );
+        if parent.volume != latest || !parent.demands.pins.is_empty() {
             return None;
         }
         self.note(|| format!("-- pin {pin} is cloned"));
-        let share = |group: &Verified<stonework_map::Group>| Share {
-            group: group.id,
-            epoch: group.epoch,
-            quota_parts: 0,
-            pinned: Default::default(),
-        };
-        let shares = self.facts.borrow().groups[skipped_groups..]
-            .iter()
-            .map(share)
-            .collect();
-        let identity = (VolumeId(parent.id.0 + 1), parent.name.clone());
-        let clone = next::clone_of(&parent, parent.snapshot(pin)?, identity, shares, |_| {
-            manager.plan_log()
+        let SnapshotName { volume, snapshot } = self.snapshot_name(pin);
+        self.place_volumes_past(skipped_groups);
+        self.admin(AdminRequest::CloneVolume {
+            volume: volume.clone(),
+            snapshot,
+            name: format!("v{}", latest.revision),
+            placement: Default::default(),
+        })?;
+        self.admin(AdminRequest::DeleteVolume {
+            name: volume,
+            force: true,
         });
-        let mut remnant = next::leave_remnant(&next::fence(&parent), manager.plan_log());
-        next::unpin(&mut remnant, |it| it.id != pin);
 
-        self.nodes
-            .retain(|_, node| matches!(node.role, Role::Server(_)));
-        let mut facts = self.facts.borrow_mut();
-        facts.attached = None;
-        facts.sharers.clear();
-        facts.ancestors.push(sign(remnant));
-        drop(facts);
-        manager.adopt(sign(clone));
-        self.backup = self.rows.borrow().clone();
-        self.start_manager(false);
+        let is_ended = |id: &NodeId| {
+            Some(*id) != self.managers.leader && !matches!(self.nodes[id].role, Role::Server(_))
+        };
+        for node in Vec::from_iter(self.nodes.keys().copied().filter(is_ended)) {
+            self.kill(node);
+        }
+        let mut attachments = self.attachments.borrow_mut();
+        (attachments.of_holders, attachments.are_shared) = (None, false);
+        self.managers.backup = self.copy_database();
         Some(())
     }
 
-    /// Detaches the volume, whose holder goes on running, and begins to roll it back. That comes to nothing
-    /// if an attachment or a snapshot overtakes it.
+    /// Detaches the volume, whose holder goes on running, and asks for a rollback.
     pub fn roll_back_to(&mut self, pin: PinId) -> Option<()> {
         self.note(|| format!("-- the volume is rolled back to pin {pin}"));
-        let (facts, plan) = (self.facts.clone(), self.manager()?.plan_log());
-        facts.borrow_mut().attached = None;
-        self.with_manager(|manager| {
-            manager.change(|it| (!next::may_be_reset(&it.volume)).then(|| next::fence(&it.volume)));
-            manager.change(move |present| {
-                let facts = facts.borrow();
-                let is_quiet = facts.attached.is_none() && facts.wanted_pins.is_empty();
-                (is_quiet && next::may_be_reset(&present.volume))
-                    .then(|| next::roll_back(&present.volume, pin, plan))?
-            });
-        })
+        self.detach_from(None)?;
+        let SnapshotName { snapshot, .. } = self.snapshot_name(pin);
+        self.command(|volume| AdminRequest::RollBack { volume, snapshot })
     }
 
     /// Asks for the volume to be flattened. Nobody is told.
     pub fn flatten(&mut self) -> Option<()> {
-        self.note(|| "-- the volume is flattened".into());
-        self.with_manager(|manager| {
-            manager.change(|present| {
-                let mut next = next::copy(&present.volume);
-                next::set_flattening(&mut next, true);
-                Some(next)
-            })
+        self.command(|name| AdminRequest::FlattenVolume {
+            name,
+            cancel: false,
         })
     }
 
@@ -128,10 +98,9 @@ impl World {
             for &action in *lives[..choices].choose(&mut self.rng)? {
                 self.step(action, Duration::from_millis(30));
             }
-            let max_quota_parts = self.facts.borrow().max_quota_parts;
             self.lift_the_quota();
             let pin = self.take_snapshot()?;
-            self.facts.borrow_mut().max_quota_parts = max_quota_parts;
+            self.limit_the_quota(self.setup.max_quota_parts, self.setup.disk_size());
             let skipped_groups = self.rng.random_range(0..self.setup.groups);
             self.clone_snapshot(pin, skipped_groups)?;
         }
@@ -140,13 +109,13 @@ impl World {
 
     /// Now and then takes a step of this module, if the run has begun with a clone.
     pub(crate) fn interject(&mut self) -> Option<()> {
-        if self.facts.borrow().ancestors.is_empty() {
+        if self.volume() == self.judge.borrow().first_record().id {
             return None;
         }
-        let is_shared = self.facts.borrow().sharers.are_in_charge();
+        let is_shared = self.attachments.borrow().are_shared;
         let inspected = {
             let judge = self.judge.borrow();
-            let pins = judge.latest_record().pins.iter().map(|pin| pin.id);
+            let pins = judge.latest_record().snapshots().map(|pin| pin.id);
             pins.filter(|id| judge.snapshots[id].contents.is_some())
                 .choose(&mut self.rng)
         };
@@ -169,9 +138,9 @@ impl World {
 
     /// Takes a snapshot and reads it, so that the judge knows what it has.
     fn take_snapshot(&mut self) -> Option<PinId> {
-        self.act(Action::Snapshot);
+        let pin = self.ask_for_snapshot()?;
+        self.notify();
         self.settle()?;
-        let pin = self.judge.borrow().latest_record().pins.last()?.id;
         self.inspect(pin)?;
         self.settle().and(Some(pin))
     }

@@ -5,37 +5,26 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use stonework_lab_history::Value;
-use stonework_ledger::next;
-use stonework_map::{AttachmentId, BLOCK_BYTES, Credentials, Grant, PinId};
+use stonework_map::{Access, AttachmentId, BLOCK_BYTES, Credentials, PinId};
 use stonework_segment::{Peers, Segments};
 use stonework_task::Session;
 use stonework_volume::{self as volume, Error, Handle, Reply, Request, Resources};
 use stonework_wire::Priority;
 
+use crate::attachments::Kind;
 use crate::history::{INVALID, SECTORS_IN_BLOCK, values};
 use crate::hosts::{Host, spawn_counted};
-use crate::manager::sign;
 use crate::world::Role;
-use crate::{Judge, Verdict, World, keys};
+use crate::{Judge, Verdict, World};
 
 /// Runs of blocks, each with the values of its sectors.
 type Contents = Vec<(Range<u64>, Vec<Value>)>;
 
-/// Adds the inspectors' grant for this pin.
-pub(crate) fn grant(credentials: Credentials, pin: PinId) -> Credentials {
-    let (key, pin) = (keys::inspector().public(), Some(pin));
-    let grant = next::grant(&credentials.volume, AttachmentId(1 << 62), key, false);
-    let grant = Some(sign(Grant { pin, ..grant }));
-    Credentials {
-        grant,
-        ..credentials
-    }
-}
-
 impl World {
-    /// Begins to read a snapshot, which may fail only once a record has deleted it.
+    /// Begins to read a snapshot, which may fail only once its attachment has ended.
     pub fn inspect(&mut self, id: PinId) -> Option<()> {
-        let credentials = self.inspectors_credentials(id)?;
+        let (attachment, credentials) = self.attach_snapshot(id)?;
+        let (key, attachments) = (self.attachment(attachment).key, self.attachments.clone());
         let pinned_blocks = credentials.volume.snapshot(id)?.size_bytes / BLOCK_BYTES as u64;
         let (judge, setup, runs) = (
             self.judge.clone(),
@@ -48,12 +37,12 @@ impl World {
             snapshot.runs.get_or_insert(runs).clone()
         };
 
-        self.start_node(keys::inspector().public(), |driver| {
+        self.start_node(key.public(), Some(attachment), |driver| {
             let (host, resources) = (
                 Host::default(),
                 Resources::new(driver.context(), setup.memory_bytes),
             );
-            let (key, role) = (keys::inspector().clone().into(), volume::Role::Snapshot(id));
+            let role = volume::Role::Snapshot(id);
             let handle = Handle::start(&resources, setup.tuning, key, role, credentials);
             spawn_counted(driver.context(), &host.pending, async move {
                 let read_run = async |run: Range<u64>| {
@@ -69,7 +58,10 @@ impl World {
                     Ok((run, all))
                 };
                 let outcome = try_join_all(runs.into_iter().map(read_run)).await;
-                judge_inspection(&mut judge.borrow_mut(), id, outcome);
+                let has_ended = !attachments.borrow().get(attachment).is_present;
+                if !(has_ended && outcome == Err(Error::Fenced)) {
+                    judge_inspection(&mut judge.borrow_mut(), id, outcome);
+                }
             });
             Role::Host(host)
         });
@@ -78,13 +70,14 @@ impl World {
 
     /// An inspector tries to read the segments that were written after its snapshot, which must fail.
     pub fn pry(&mut self, id: PinId) -> Option<()> {
-        let (credentials, judge) = (self.inspectors_credentials(id)?, self.judge.clone());
+        let (attachment, credentials) = self.attach_snapshot(id)?;
+        let (key, judge) = (self.attachment(attachment).key, self.judge.clone());
         let mark = credentials.volume.snapshot(id)?.view.mark;
         let mut later = judge.borrow().segments.clone();
         later.retain(|it| it.line.segment.mark > mark);
         assert!(!later.is_empty());
 
-        self.start_node(keys::inspector().public(), |driver| {
+        self.start_node(key.public(), Some(attachment), |driver| {
             let (host, context) = (Host::default(), driver.context().clone());
             let segments =
                 Segments::new(&Session::new(&context, credentials), &Peers::new(&context));
@@ -107,9 +100,10 @@ impl World {
         Some(())
     }
 
-    fn inspectors_credentials(&self, id: PinId) -> Option<Credentials> {
-        let manager = self.manager().filter(|manager| manager.is_ready())?;
-        Some(grant(manager.credentials(), id))
+    fn attach_snapshot(&mut self, id: PinId) -> Option<(AttachmentId, Credentials)> {
+        let name = self.snapshot_name(id).to_string();
+        let attachment = self.attach_as(name, Kind::Plain(Access::ReadOnly))?;
+        Some((attachment, self.credentials_of(attachment)?))
     }
 }
 
@@ -126,7 +120,7 @@ fn judge_inspection(judge: &mut Judge, id: PinId, outcome: Result<Contents, Erro
         Some(_) => {}
         None => {
             // No process has this id.
-            let reader = u64::from(u32::MAX) - id.0;
+            let reader = u64::from(u32::MAX) - snapshot.times.start;
             judge.history.enter_era(reader, snapshot.era);
             for (blocks, values) in read {
                 let (first, times) = (blocks.start * SECTORS_IN_BLOCK, snapshot.times.clone());

@@ -25,7 +25,7 @@ pub enum Verdict {
     Stall,
     /// A part or an entry stays for good.
     Leak,
-    /// Two signed records have one revision.
+    /// Two signed records have one revision, or a group has two sets of members in one epoch.
     Fork,
     /// A correct node is accused of what no correct node does.
     Slander,
@@ -53,6 +53,7 @@ pub(crate) type Lines = BTreeMap<SegmentId, Line>;
 /// A pin that has been asked for.
 #[derive(Clone, Default)]
 pub(crate) struct Snapshot {
+    pub name: String,
     /// From when it was asked for until it was made.
     pub times: Range<u64>,
     pub era: usize,
@@ -69,7 +70,14 @@ pub struct Judge {
     pub(crate) lying_hosts: BTreeSet<PublicKey>,
     /// The attachment of each process that may share the volume.
     pub(crate) sharers: BTreeMap<NodeId, AttachmentId>,
+    /// The records of the volume and of its ancestors while they were the volume, by revision.
     records: BTreeMap<u64, Verified<Volume>>,
+    /// Every record of any volume.
+    signed: BTreeMap<(VolumeId, u64), Verified<Volume>>,
+    /// The volume's name, which its record loses when it is deleted.
+    pub(crate) volume_name: String,
+    /// The newest record of each group, in order.
+    pub(crate) groups: Vec<Verified<Group>>,
     /// Whether a liar has been a user since the last commit.
     is_tainted: bool,
     openers: BTreeMap<Incarnation, NodeId>,
@@ -86,9 +94,8 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub(crate) fn new(first: Verified<Volume>) -> Self {
+    pub(crate) fn new() -> Self {
         let (history, snapshots, faulty, lying_hosts, openers, amendments) = Default::default();
-        let records = BTreeMap::from([(first.revision, first)]);
         let catalogs = BTreeMap::from([(Digest::default(), Rc::default())]);
         Self {
             history,
@@ -96,7 +103,10 @@ impl Judge {
             faulty,
             lying_hosts,
             sharers: BTreeMap::new(),
-            records,
+            records: BTreeMap::new(),
+            signed: BTreeMap::new(),
+            volume_name: String::new(),
+            groups: Vec::new(),
             is_tainted: false,
             openers,
             holders: BTreeSet::new(),
@@ -239,7 +249,7 @@ impl Judge {
     fn handle_vote(&mut self, amend: (NodeId, u64), catalog: CatalogRoot) {
         let (volume, change) = &self.amendments[&amend];
         let base = self
-            .records
+            .signed
             .values()
             .find(|record| (record.id, record.view.commit) == (*volume, change.after));
         let base = base
@@ -279,11 +289,25 @@ impl Judge {
         }
     }
 
+    /// Two managers may sign a group's next record, but no epoch may have two sets of members.
+    pub(crate) fn handle_group(&mut self, record: &Verified<Group>) {
+        let Some(known) = self.groups.iter_mut().find(|it| it.id == record.id) else {
+            return self.groups.push(record.clone());
+        };
+        let is_fork = known.epoch == record.epoch && known.members != record.members;
+        if (record.epoch, record.revision) > (known.epoch, known.revision) {
+            *known = record.clone();
+        }
+        if is_fork {
+            let evidence = format!("group {} has two epochs {}", record.id, record.epoch);
+            self.convict(Verdict::Fork, evidence);
+        }
+    }
+
     pub(crate) fn handle_record(&mut self, record: &Verified<Volume>) {
-        let before = self.latest_record().clone();
         if *self
-            .records
-            .entry(record.revision)
+            .signed
+            .entry((record.id, record.revision))
             .or_insert_with(|| record.clone())
             != *record
         {
@@ -292,9 +316,20 @@ impl Judge {
                 format!("revision {} is signed twice", record.revision),
             );
         }
-        if record.revision <= before.revision {
+        let Some(before) = self.records.values().next_back().cloned() else {
+            self.volume_name.clone_from(&record.name);
+            self.records.insert(record.revision, record.clone());
+            return;
+        };
+        // An ancestor has records of its own after it has been cloned.
+        let is_clone = record.id > before.id;
+        if record.id != before.id && !is_clone || record.revision <= before.revision {
             return;
         }
+        if is_clone {
+            self.volume_name.clone_from(&record.name);
+        }
+        self.records.insert(record.revision, record.clone());
         // The last reader skips the blocks beyond the size, and so would not miss them.
         if record.id == before.id && record.size_bytes < before.size_bytes {
             let message = format!("revision {} shrinks the volume", record.revision);

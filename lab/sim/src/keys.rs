@@ -2,13 +2,14 @@
 
 use std::sync::LazyLock;
 
-use stonework_map::{Endpoint, NodeKey, ServerId};
+use stonework_map::{NodeKey, ServerId};
 
 const MAX_SERVERS: u8 = 32;
+/// Further hosts get their keys as they come.
 const MAX_HOSTS: u8 = 64;
 
 static KEYS: LazyLock<Vec<NodeKey>> = LazyLock::new(|| {
-    let seeds = 0..=MAX_SERVERS + MAX_HOSTS + 1;
+    let seeds = 0..=MAX_SERVERS + MAX_HOSTS;
     seeds.map(|seed| NodeKey::from_seed([seed; 32])).collect()
 });
 
@@ -21,18 +22,15 @@ pub fn server(server: ServerId) -> &'static NodeKey {
     &KEYS[1 + server.0 as usize]
 }
 
-pub fn host(number: usize) -> &'static NodeKey {
-    &KEYS[1 + usize::from(MAX_SERVERS) + number % usize::from(MAX_HOSTS)]
+pub fn host(number: usize) -> NodeKey {
+    let known = KEYS.get(1 + usize::from(MAX_SERVERS) + number);
+    known.cloned().unwrap_or_else(|| {
+        let mut seed = [0xff; 32];
+        seed[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        NodeKey::from_seed(seed)
+    })
 }
 
-pub fn inspector() -> &'static NodeKey {
-    &KEYS[KEYS.len() - 1]
-}
-
-pub fn endpoint(id: ServerId) -> Endpoint {
-    Endpoint {
-        server: id,
-        key: server(id).public(),
-        address: String::new(),
-    }
+pub fn address(id: ServerId) -> String {
+    format!("s{id}:1")
 }

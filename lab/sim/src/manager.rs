@@ -1,584 +1,437 @@
-//! The plumbing of a manager around the real rules of `stonework_ledger`, for one volume.
+//! The manager's process: the state machine and the steward as they ship, and the links that reach them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
-use stonework_ledger::next::{self, LogPlan};
-use stonework_ledger::{Relearned, Standing, may_dismiss_former, propose, relearn, replace_member};
-use stonework_map::*;
-use stonework_mutant::mutant;
-use stonework_task::{Context, PetitionId, Session, Signal};
-use stonework_volume::{Resources, least_quota_parts, settle};
+use stonework_control::message::{NodeRequest, Reply, Request, Response};
+use stonework_control::{AttachmentId, Error};
+use stonework_manager_core::{
+    DatabaseCopy, FixedQuota, Intervention, Link, Overrides, Provenance, Simulated,
+    SimulatedSettings, Steward, StewardCommand, StewardReport,
+};
+use stonework_map::{Credentials, Petition, PublicKey, ServerId, VolumeId};
+use stonework_task::{Driver, PetitionId, Time};
+use stonework_volume::Resources;
 
-use crate::network::Event;
-use crate::sharing::Attachments;
-use crate::{Judge, NodeId, Setup, keys};
+use crate::attachments::Attachments;
+use crate::network::{Event, Network};
+use crate::world::Role;
+use crate::{Judge, NodeId, Setup, World, keys};
 
-/// What no restore takes back.
-pub(crate) struct Facts {
-    pub groups: Vec<Verified<Group>>,
-    /// The records of the volumes that the volume descends from.
-    pub ancestors: Vec<Verified<Volume>>,
-    /// The host that may open the volume.
-    pub attached: Option<PublicKey>,
-    /// The pins that have been asked for, and not yet made.
-    pub wanted_pins: Vec<PinId>,
-    /// A log that should be left, though all its members are well.
-    pub unwanted_log: Option<LogId>,
-    /// The liars follow the volume into every log.
-    pub liars: BTreeSet<ServerId>,
-    /// The servers of every new log, unless it is empty.
-    pub log_servers: Vec<ServerId>,
-    pub max_quota_parts: u64,
-    pub sharers: Attachments,
-    servers: usize,
-    term: Term,
+/// How long a holder may be silent or deaf before the steward deposes it.
+pub(crate) const HOLDER_GRACE: Duration = Duration::from_secs(180);
+
+/// How long a manager takes to start. Its term is the time, which must not be its predecessor's.
+const START_TIME: Duration = Duration::from_millis(100);
+
+/// A manager takes a longer step of its clock for a pause of its own.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(500);
+
+/// What outlives the managers' processes.
+pub(crate) struct Managers {
+    /// The one that calls reach, unless none is up.
+    pub leader: Option<NodeId>,
+    /// The last leader's database, while none is up.
+    database: DatabaseCopy,
+    pub backup: DatabaseCopy,
+    /// It never runs, and lends the others its key and its settings.
+    model: Simulated,
+    /// What the managers' clock showed, or would have, when the run began.
+    origin: Rc<Cell<Instant>>,
+    overrides: Overrides,
+    last_link: Link,
 }
 
-impl Facts {
-    pub fn new(setup: &Setup, servers: usize) -> Self {
-        let group = |number: usize| {
-            let seat = |position| Seat {
-                endpoint: keys::endpoint(ServerId(((number + position) % servers) as u32)),
-                since: Epoch(1),
-            };
-            let members = (0..setup.code.width()).map(seat).collect();
-            sign(Group {
-                id: GroupId(number as u32 + 1),
-                revision: 1,
-                epoch: Epoch(1),
-                code: setup.code,
-                members,
-                abandoned: Vec::new(),
-                former: None,
-            })
+impl Managers {
+    pub fn new(setup: &Setup) -> Self {
+        let origin = Instant::now();
+        let model = Simulated::new(keys::manager().clone(), settings(setup), origin);
+        let quota = FixedQuota {
+            first_parts: setup.quota_parts,
+            max_parts: setup.max_quota_parts,
+            is_lowered: setup.lowers_quotas,
         };
-        let (attached, wanted_pins, unwanted_log, liars, term) = Default::default();
+        let is_fixed = setup.control != Control::None;
         Self {
-            groups: (0..setup.groups).map(group).collect(),
-            attached,
-            wanted_pins,
-            unwanted_log,
-            liars,
-            log_servers: Vec::new(),
-            ancestors: Vec::new(),
-            max_quota_parts: setup.max_quota_parts,
-            sharers: Attachments::default(),
-            servers,
-            term,
-        }
-    }
-}
-
-/// The database.
-#[derive(Clone)]
-pub(crate) struct Rows {
-    pub volume: Verified<Volume>,
-    pub standings: BTreeMap<ServerId, Standing>,
-    pub must_relearn: bool,
-}
-
-impl Rows {
-    pub fn new(setup: &Setup, facts: &Facts) -> Self {
-        // No real manager gives a seat to a server before its first run.
-        let seat = |server| LogSeat {
-            server: ServerId(server as u32),
-            start: Start(Start::beginning_of(Term(1)).0 + 1),
-        };
-        let members = (0..setup.code.log().width()).map(seat).collect();
-        let share = |group: &Verified<Group>| Share {
-            group: group.id,
-            epoch: group.epoch,
-            quota_parts: setup.quota_parts,
-            pinned: Default::default(),
-        };
-        let volume = Volume {
-            id: VolumeId(1),
-            revision: 1,
-            size_bytes: setup.blocks * BLOCK_BYTES as u64,
-            block_bytes: setup.unit_blocks * BLOCK_BYTES as u32,
-            code: setup.code,
-            limits: Limits::default(),
-            generation: Generation(1),
-            user: None,
-            last_writer: Incarnation(0),
-            log: LogPlan {
-                members,
-                quota_bytes: setup.log_quota_bytes,
-                keys: Vec::new(),
-            }
-            .into_log(1),
-            mark: Mark {
-                generation: Generation(1),
-                number: 0,
+            leader: None,
+            database: model.copy(),
+            backup: model.copy(),
+            model,
+            origin: Rc::new(origin.into()),
+            overrides: Overrides {
+                groups: None,
+                log_servers: vec![Vec::new(); 2 * usize::from(is_fixed)],
+                log_quota_bytes: is_fixed.then_some(setup.log_quota_bytes),
+                quota: is_fixed.then_some(quota),
+                is_passive: setup.control == Control::Steps,
             },
-            view: View::default(),
-            pins: Vec::new(),
-            shares: facts.groups.iter().map(share).collect(),
-            ancestry: Default::default(),
-            is_deleted: false,
-            grants: Default::default(),
-            name: "v".into(),
-        };
-        Self {
-            volume: sign(volume),
-            standings: BTreeMap::new(),
-            must_relearn: false,
+            last_link: 0,
         }
     }
-}
 
-/// Leaves just what a holder needs for the committed parts.
-fn lower_quotas(volume: &mut Volume) {
-    let parts: u64 = volume
-        .view
-        .catalogs
-        .iter()
-        .map(|(_, root)| root.parts)
-        .sum();
-    let blocks = parts * stonework_segment::part_blocks(volume.code) as u64;
-    let spare =
-        (least_quota_parts(volume.code, blocks) - parts).div_ceil(volume.shares.len() as u64);
-    for share in &mut volume.shares {
-        share.quota_parts = (share.quota_parts)
-            .min(volume.view.catalog(share.group).parts + share.pinned.retained_parts() + spare);
+    pub fn new_link(&mut self) -> Link {
+        self.last_link += 1;
+        self.last_link
     }
 }
 
-pub(crate) fn sign<T: Record>(record: T) -> Verified<T> {
-    Signed::new(record, keys::manager())
-        .verified_before()
-        .expect("the manager's records are well formed")
+fn settings(setup: &Setup) -> SimulatedSettings {
+    let is_free = setup.control == Control::None;
+    SimulatedSettings {
+        grace: Duration::from_secs(if is_free { 5 } else { 600 }),
+        holder_grace: HOLDER_GRACE,
+        shards_per_server: setup.groups,
+        reviews_per_tick: 1024,
+        moves_per_server: 2 * usize::from(is_free),
+    }
 }
 
-/// One run of a manager, with its steward.
+/// How much of the manager's behaviour a run decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// Servers report, hosts hear news and the manager acts unasked only at a step that says so. The run also
+    /// makes the choices of [`Control::Choices`].
+    Steps,
+    /// All that happens by itself, but the run places the logs and sets the quotas.
+    Choices,
+    /// The manager also places the logs, sets the quotas by the servers' disks, and moves shards.
+    None,
+}
+
+/// Who waits on a link.
+pub(crate) enum Waiter {
+    Report(ServerId, NodeId),
+    Watch(NodeId),
+    Petition(Petitioner),
+}
+
+/// What a petition's verdict depends on.
+pub(crate) struct Petitioner {
+    node: NodeId,
+    id: PetitionId,
+    attachment: AttachmentId,
+    is_refresh: bool,
+    /// A passive manager still does for a sharer what that asks of the steward.
+    review: Option<VolumeId>,
+}
+
+/// One run of a manager.
 pub(crate) struct Manager {
-    context: Context,
-    setup: Setup,
-    term: Term,
-    rows: Rc<RefCell<Rows>>,
-    facts: Rc<RefCell<Facts>>,
+    pub core: Simulated,
+    steward: Steward,
+    origin: Rc<Cell<Instant>>,
+    time: Time,
+    waiters: BTreeMap<Link, Waiter>,
+    responses: Vec<(Link, Response)>,
+    /// The revision of each volume that the judge has been shown.
+    shown: BTreeMap<VolumeId, u64>,
     judge: Rc<RefCell<Judge>>,
-    is_amending: Cell<bool>,
-    is_free: Signal,
-    is_settling: Cell<bool>,
-    statuses: RefCell<BTreeMap<(VolumeId, GroupId, ServerId), ShareStatus>>,
-    /// For each group and epoch, the first revision of the volume that was seen to have answered it.
-    answered_at: RefCell<BTreeMap<(GroupId, Epoch), u64>>,
-    verdicts: RefCell<Vec<Event>>,
+    attachments: Rc<RefCell<Attachments>>,
+    /// Whether another manager has taken its place, which it does not know.
+    is_deposed: bool,
+    /// The volume to which the steward is sent as soon as the manager allows that.
+    pub to_settle: Option<VolumeId>,
 }
 
 impl Manager {
-    pub fn start(
-        context: &Context,
-        setup: Setup,
-        rows: Rc<RefCell<Rows>>,
-        facts: Rc<RefCell<Facts>>,
-        judge: Rc<RefCell<Judge>>,
-    ) -> Rc<Self> {
-        facts.borrow_mut().term.0 += 1;
-        let term = facts.borrow().term;
-        let (is_amending, is_free, is_settling, statuses, answered_at, verdicts) =
-            Default::default();
-        let context = context.clone();
-        let manager = Rc::new(Self {
-            context,
-            setup,
-            term,
-            rows,
-            facts,
-            judge,
-            is_amending,
-            is_free,
-            is_settling,
-            statuses,
-            answered_at,
-            verdicts,
-        });
-        manager.context.spawn(manager.clone().relearn()).detach();
-        manager
+    fn now(&self) -> Instant {
+        self.origin.get() + self.time
     }
 
-    pub fn is_ready(&self) -> bool {
-        !self.rows.borrow().must_relearn
+    pub fn set_time(&mut self, time: Time) {
+        self.time = time;
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.is_ready() && !self.is_amending.get() && !self.is_settling.get()
+    pub fn poll_timeout(&self) -> Time {
+        (self.core.poll_timeout()).saturating_duration_since(self.origin.get())
     }
 
-    pub fn credentials(&self) -> Credentials {
-        let (rows, facts) = (self.rows.borrow(), self.facts.borrow());
-        let log = &rows.volume.log;
-        let has_restarted = |seat: &LogSeat| {
-            rows.standings
-                .get(&seat.server)
-                .is_some_and(|standing| standing.has_forgotten(*seat))
-        };
-        let is_unwanted =
-            facts.unwanted_log == Some(log.id) || log.members.iter().any(has_restarted);
-        Credentials {
-            volume: rows.volume.clone(),
-            groups: facts.groups.clone(),
-            endpoints: log
-                .members
-                .iter()
-                .map(|seat| keys::endpoint(seat.server))
-                .collect(),
-            demands: Demands {
-                claim: Default::default(),
-                clean: false,
-                retire: is_unwanted.then_some(log.id),
-                pins: facts.wanted_pins.clone(),
-                mode: facts.sharers.mode(),
-            },
-            grant: None,
+    /// Takes a request, whose response will cross the network.
+    pub fn handle_request(&mut self, link: Link, key: PublicKey, request: Request, waiter: Waiter) {
+        self.waiters.insert(link, waiter);
+        self.core.handle_request(link, key, request, self.now());
+    }
+
+    pub fn handle_link_down(&mut self, link: Link, key: PublicKey) {
+        self.waiters.remove(&link);
+        self.core.handle_link_down(link, key, self.now());
+    }
+
+    /// Has a request answered in no time, even if it is a long poll. One that must wait is given up.
+    pub fn ask(&mut self, link: Link, key: PublicKey, request: Request) -> Option<Response> {
+        self.core.handle_request(link, key, request, self.now());
+        self.intervene(Intervention::Respond(link));
+        let response = self.responses.extract_if(.., |it| it.0 == link).next();
+        if response.is_none() {
+            self.handle_link_down(link, key);
+        }
+        Some(response?.1)
+    }
+
+    pub fn intervene(&mut self, intervention: Intervention) -> bool {
+        let is_done = self.core.intervene(intervention, self.now());
+        self.advance();
+        is_done
+    }
+
+    fn advance(&mut self) {
+        self.responses.extend(self.core.advance(self.now()));
+
+        let judge = &mut *self.judge.borrow_mut();
+        self.core.groups().for_each(|it| judge.handle_group(it));
+        for record in self.core.records() {
+            if self.shown.insert(record.id, record.revision) != Some(record.revision) {
+                judge.handle_record(record);
+            }
+        }
+        if !self.is_deposed && !self.core.is_recovering() {
+            (self.attachments.borrow_mut()).note_present(|id| self.core.has_attachment(id));
         }
     }
 
-    pub fn take_verdicts(&self) -> impl Iterator<Item = Event> + use<> {
-        self.verdicts.take().into_iter()
-    }
-
-    pub fn handle_petition(
-        self: &Rc<Self>,
-        from: NodeId,
-        caller: PublicKey,
-        id: PetitionId,
-        petition: Petition,
-    ) {
-        let manager = self.clone();
-        let answer = async move {
-            if manager.is_ready() || petition == Petition::Share {
-                let volume = manager.credentials().volume;
-                (manager.facts.borrow_mut().sharers).note_petition(&caller, &volume, &petition);
+    /// Ends a turn of the process, whose driver has run.
+    pub fn drain(&mut self, node: NodeId, driver: &Driver, network: &mut Network) {
+        while let Some(report) = self.steward.poll_report(driver) {
+            self.core.handle_steward_report(report, self.now());
+        }
+        self.advance();
+        if let Some(volume) = self.to_settle
+            && self.intervene(Intervention::Settle(volume))
+        {
+            self.to_settle = None;
+        }
+        while !self.responses.is_empty() {
+            for (link, response) in std::mem::take(&mut self.responses) {
+                if let Some(waiter) = self.waiters.remove(&link) {
+                    let event = self.answer(waiter, link, response);
+                    network.send(self.time, event);
+                }
             }
-            manager
-                .amend(|present| {
-                    manager
-                        .is_allowed(&caller)
-                        .then(|| manager.grant(present, caller, &petition))?
-                })
-                .await;
-            let verdict = if let Petition::RefreshSnapshot(pin) = petition {
-                Ok(crate::inspectors::grant(manager.credentials(), pin))
-            } else if manager.is_allowed(&caller) {
-                let credentials = manager.credentials();
-                Ok(manager.facts.borrow().sharers.grant(&caller, credentials))
+        }
+
+        let commands = self.core.take_steward_commands();
+        if !commands.is_empty() {
+            network.schedule(self.time, Event::Timer(node));
+        }
+        for command in commands {
+            // The steward's thread may be as slow as a host.
+            if let StewardCommand::Verdict(id, credentials) = command {
+                let verdict = Event::Verdict {
+                    to: node,
+                    id,
+                    verdict: Ok(credentials),
+                    is_refresh: false,
+                };
+                network.send(self.time, verdict);
             } else {
-                Err(Declined::Detached)
-            };
-            manager.verdicts.borrow_mut().push(Event::Verdict {
-                to: from,
-                id,
-                verdict,
-                is_refresh: matches!(petition, Petition::Refresh | Petition::RefreshSnapshot(_)),
-            });
-        };
-        self.context.spawn(answer).detach();
-    }
-
-    fn is_allowed(&self, caller: &PublicKey) -> bool {
-        *caller == keys::manager().public()
-            || self.facts.borrow().attached == Some(*caller)
-            || self.facts.borrow().sharers.has(caller)
-    }
-
-    fn grant(
-        self: &Rc<Self>,
-        present: &Credentials,
-        key: PublicKey,
-        petition: &Petition,
-    ) -> Option<Volume> {
-        let volume = &*present.volume;
-        match *petition {
-            Petition::Refresh | Petition::RefreshSnapshot(_) | Petition::Rest => None,
-            Petition::Claim { .. } => self.facts.borrow().sharers.replacement(&key, volume),
-            Petition::Share if volume.is_used_by(&key) => {
-                self.settle();
-                None
-            }
-            Petition::Share if present.demands.mode == Mode::Sole => None,
-            Petition::Share => next::share(volume, present.demands.mode, || self.plan_log()),
-            Petition::Retire(log) => {
-                if volume.log.id == log && volume.is_shared() {
-                    self.settle();
-                }
-                None
-            }
-            Petition::Open { .. } if !self.facts.borrow().sharers.may_open(&key, volume) => None,
-            Petition::Open { incarnation, after } => next::open(
-                volume,
-                User { key, incarnation },
-                after,
-                &keys::manager().public(),
-                || self.plan_log(),
-            ),
-            Petition::Commit(ref commit) => {
-                let present = self.facts.borrow().sharers.for_steward(present.clone());
-                let mut next = next::commit(&present, &key, commit, &Default::default(), || {
-                    self.plan_log()
-                })?;
-                if self.setup.lowers_quotas
-                    && next.log.id != volume.log.id
-                    && next.log.sharing.is_none()
-                {
-                    lower_quotas(&mut next);
-                }
-                Some(next)
-            }
-            Petition::Room { wished_parts, .. } => {
-                let each = wished_parts
-                    .div_ceil(volume.shares.len() as u64)
-                    .min(self.facts.borrow().max_quota_parts);
-                let mut next = next::copy(volume);
-                next.shares
-                    .iter_mut()
-                    .for_each(|share| share.quota_parts = share.quota_parts.max(each));
-                (next.shares != volume.shares).then_some(next)
+                self.steward.handle_command(driver, command);
             }
         }
     }
 
-    pub fn plan_log(&self) -> LogPlan {
-        let (rows, facts) = (self.rows.borrow(), self.facts.borrow());
-        let mut servers: Vec<_> = (0..facts.servers as u32).map(ServerId).collect();
-        servers.sort_by_cached_key(|server| {
-            (
-                !facts.log_servers.contains(server),
-                !facts.liars.contains(server),
-                self.context.is_down(*server),
-                self.context.random::<u8>(),
-            )
-        });
-        let seat = |server| {
-            rows.standings
-                .get(&server)
-                .cloned()
-                .unwrap_or_default()
-                .seat(server, self.term)
-        };
-        let members: Vec<_> = servers
-            .into_iter()
-            .take(self.setup.code.log().width())
-            .map(seat)
-            .collect();
-        LogPlan {
-            keys: members
-                .iter()
-                .map(|seat| keys::server(seat.server).public())
-                .collect(),
-            members,
-            quota_bytes: self.setup.log_quota_bytes,
-        }
-    }
-
-    /// Begins a change that no petition has asked for.
-    pub fn change(self: &Rc<Self>, change: impl FnOnce(&Credentials) -> Option<Volume> + 'static) {
-        let manager = self.clone();
-        self.context
-            .spawn(async move { manager.amend(change).await })
-            .detach();
-    }
-
-    async fn amend(&self, change: impl FnOnce(&Credentials) -> Option<Volume>) {
-        self.is_free
-            .until(|| self.is_ready() && !self.is_amending.get())
-            .await;
-        if let Some(next) = change(&self.credentials()) {
-            self.is_amending.set(true);
-            self.make(&Session::new(&self.context, self.credentials()), next)
-                .await;
-            self.is_amending.set(false);
-            self.is_free.notify();
-        }
-    }
-
-    async fn make(&self, session: &Session, volume: Volume) {
-        let proposal = Signed::new(
-            Proposal {
-                term: self.term,
-                volume: volume.clone(),
+    fn answer(&mut self, waiter: Waiter, link: Link, response: Response) -> Event {
+        match waiter {
+            Waiter::Report(server, to) => Event::Orders {
+                server,
+                to,
+                link,
+                response: response.into(),
             },
-            keys::manager(),
-        );
-        propose(session, proposal, session.volume().closing_quorum()).await;
-        self.adopt(sign(volume));
-    }
-
-    pub fn adopt(&self, volume: Verified<Volume>) {
-        self.facts.borrow_mut().review_ancestors(&volume);
-        self.judge.borrow_mut().handle_record(&volume);
-        self.facts
-            .borrow_mut()
-            .wanted_pins
-            .retain(|&id| volume.pins.iter().all(|pin| pin.id != id));
-        self.rows.borrow_mut().volume = volume;
-    }
-
-    async fn relearn(self: Rc<Self>) {
-        while !self.is_ready() {
-            let session = Session::new(&self.context, self.credentials());
-            match relearn(
-                &session,
-                self.term,
-                session.volume().log.lost_members,
-                false,
-            )
-            .await
-            {
-                Relearned::Record(volume) => self.adopt(volume),
-                Relearned::Proposal(found) if mutant!(trusts_proposal) => {
-                    self.adopt(sign(found.volume))
+            Waiter::Watch(to) => Event::News {
+                to,
+                link,
+                response: response.into(),
+            },
+            Waiter::Petition(petitioner) => {
+                if let Some(volume) = petitioner.review {
+                    self.intervene(Intervention::Review(volume));
                 }
-                // The members refuse the proposal if they have got later records since they answered.
-                Relearned::Proposal(found) => {
-                    let is_outdated = || session.newest().revision > session.volume().revision;
-                    let outdated = async {
-                        session.changed().until(is_outdated).await;
-                        self.adopt(session.newest());
-                    };
-                    stonework_task::first(outdated, self.make(&session, found.volume)).await;
+                let verdict = match response {
+                    Ok(Reply::Credentials(signed)) => {
+                        let credentials = signed.verify(&keys::manager().public());
+                        let credentials = credentials.expect("the manager has signed them");
+                        let attachments = self.attachments.borrow();
+                        Ok(attachments.as_told(petitioner.attachment, credentials))
+                    }
+                    Ok(reply) => panic!("a petition is answered with {reply:?}"),
+                    Err(refusal) => Err(Error::from(refusal).declined()),
+                };
+                Event::Verdict {
+                    to: petitioner.node,
+                    id: petitioner.id,
+                    verdict,
+                    is_refresh: petitioner.is_refresh,
                 }
-                Relearned::Nothing => self.rows.borrow_mut().must_relearn = false,
             }
         }
-        self.is_free.notify();
+    }
+}
+
+impl World {
+    /// The leader's state machine, to look at.
+    pub(crate) fn manager(&self) -> Option<&Simulated> {
+        match &self.nodes[&self.managers.leader?].role {
+            Role::Manager(manager) => Some(&manager.core),
+            _ => unreachable!("the leader is a manager"),
+        }
     }
 
-    /// Has the steward take the volume and settle it, unless the steward is at work.
-    pub fn settle(self: &Rc<Self>) {
-        if !self.is_ready() || self.is_settling.replace(true) {
-            return;
-        }
-        let (manager, resources) = (
-            self.clone(),
-            Resources::new(&self.context, self.setup.memory_bytes),
-        );
-        let work = async move {
-            let credentials = manager.credentials();
-            let credentials = manager.facts.borrow().sharers.for_steward(credentials);
-            settle(resources, manager.setup.tuning, credentials, || ()).await;
-            manager.is_settling.set(false);
-        };
-        self.context.spawn(work).detach();
+    /// Gives the leader some input, if there is one.
+    pub(crate) fn with_manager<T>(&mut self, input: impl FnOnce(&mut Manager) -> T) -> Option<T> {
+        self.with_manager_at(self.managers.leader?, input)
     }
 
-    /// Whether a lying user has left a correct member no room in the quota for what it must rebuild.
-    pub fn is_littered(&self) -> bool {
-        let (volume, judge) = (&self.rows.borrow().volume, self.judge.borrow());
-        let lacks_room =
-            |((id, group, server), status): (&(VolumeId, GroupId, ServerId), &ShareStatus)| {
-                let quota_parts = volume.share(*group).map_or(u64::MAX, |it| it.quota_parts);
-                *id == volume.id
-                    && !judge.faulty.contains(server)
-                    && status.lacking_parts > quota_parts.saturating_sub(status.stored_parts)
-            };
-        (volume.user).is_some_and(|user| judge.lying_hosts.contains(&user.key))
-            && self.statuses.borrow().iter().any(lacks_room)
-    }
-
-    pub fn handle_report(&self, server: ServerId, report: MemberReport) -> Option<Orders> {
-        let admission = (self.rows.borrow_mut().standings.entry(server).or_default())
-            .handle_report(server, &report, self.term);
-        // Only an admitted server is a witness, so the real manager admits while it relearns too.
-        if !self.is_ready() {
-            return Some(Orders {
-                admission,
-                ..Orders::default()
-            });
-        }
-        for status in &report.volumes {
-            let shares = status
-                .shares
-                .iter()
-                .map(|it| ((status.volume, it.group, server), *it));
-            self.statuses.borrow_mut().extend(shares);
-        }
-        self.dismiss_formers();
-
-        // A server gets the records that it asks about, and those that name it.
-        let (rows, groups) = (self.rows.borrow(), &self.facts.borrow().groups);
-        let mut seats = groups.iter().flat_map(|group| group.sources());
-        let is_concerned = !report.volumes.is_empty()
-            || rows.volume.log.seat_of(server).is_some()
-            || seats.any(|(_, seat)| seat.endpoint.server == server);
-        Some(Orders {
-            admission,
-            groups: groups.clone(),
-            volumes: (self.facts.borrow().ancestors.iter())
-                .chain(is_concerned.then_some(&rows.volume))
-                .cloned()
-                .collect(),
-            rebuild_bytes_per_second: None,
+    pub(crate) fn with_manager_at<T>(
+        &mut self,
+        node: NodeId,
+        input: impl FnOnce(&mut Manager) -> T,
+    ) -> Option<T> {
+        self.turn(node, |node| match &mut node.role {
+            Role::Manager(manager) => input(manager),
+            _ => panic!("the node is no manager"),
         })
     }
 
-    /// Gives a random seat of the first group to a server outside it, unless a replacement is under way.
-    pub fn replace_a_member(&self) -> Option<()> {
-        let (position, joiner) = {
-            let facts = self.facts.borrow();
-            let group = &facts.groups[0];
-            let is_outside = |server: &ServerId| {
-                (group.sources()).all(|(_, seat)| seat.endpoint.server != *server)
-            };
-            let outside = (0..facts.servers as u32).map(ServerId).filter(is_outside);
-            let joiner = outside.min_by_key(|_| self.context.random::<u8>())?;
-            (
-                self.context.random::<u8>() % group.code.width() as u8,
-                joiner,
-            )
+    /// `None` unless a manager is up, and its state allows it.
+    pub(crate) fn intervene(&mut self, intervention: Intervention) -> Option<()> {
+        (self.with_manager(|manager| manager.intervene(intervention))?).then_some(())
+    }
+
+    /// The leader's credentials of the volume, unless it has yet to relearn them.
+    pub(crate) fn credentials(&self) -> Option<Credentials> {
+        self.manager()?.credentials(self.volume())
+    }
+
+    pub(crate) fn override_with(&mut self, change: impl FnOnce(&mut Overrides)) {
+        change(&mut self.managers.overrides);
+        let overrides = self.managers.overrides.clone();
+        self.with_manager(|manager| manager.core.set_overrides(&overrides));
+    }
+
+    /// Every later log is on these servers, and on liars if those are too few.
+    pub(crate) fn place_logs_on(&mut self, servers: Vec<ServerId>) {
+        self.override_with(|it| {
+            it.log_servers
+                .first_mut()
+                .map_or((), |first| *first = servers)
+        });
+    }
+
+    /// The liars follow the volume into every log, unless the manager places those.
+    pub(crate) fn seat_the_liars(&mut self) {
+        let liars = Vec::from_iter(self.liars.borrow().iter().copied());
+        self.override_with(|it| it.log_servers.last_mut().map_or((), |last| *last = liars));
+    }
+
+    /// Lets time pass for the managers alone, so that a step need not wait out one of their timers.
+    pub(crate) fn hurry_the_manager(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f32(MAX_CLOCK_STEP).ceil() as u32 {
+            self.managers.origin.update(|it| it + MAX_CLOCK_STEP);
+            self.with_manager(Manager::advance);
+        }
+    }
+
+    /// Starts a manager on the last one's database, unless one is up.
+    pub(crate) fn start_manager(&mut self) {
+        if self.managers.leader.is_none() {
+            self.start_manager_on(self.managers.database.clone(), Provenance::Snapshot);
+        }
+    }
+
+    /// Starts a manager on the database of the last back-up. The one before goes on running, but only its
+    /// steward reaches anybody.
+    pub fn restore_manager(&mut self, provenance: Provenance) {
+        self.note(|| format!("-- a manager starts on a {provenance:?}"));
+        self.hang_up_all();
+        self.with_manager(|manager| manager.is_deposed = true);
+        self.start_manager_on(self.managers.backup.clone(), provenance);
+    }
+
+    pub(crate) fn stop_manager(&mut self) {
+        // A manager that restarts can otherwise miss that a disk has gone back a little.
+        if self.setup.loses_logs {
+            self.intervene(Intervention::SaveStandings);
+        }
+        self.managers.database = self.copy_database();
+        if let Some(leader) = self.managers.leader.take() {
+            self.nodes.remove(&leader);
+        }
+    }
+
+    pub(crate) fn copy_database(&self) -> DatabaseCopy {
+        (self.manager()).map_or_else(|| self.managers.database.clone(), Simulated::copy)
+    }
+
+    pub(crate) fn start_first_manager(&mut self) {
+        let origin = self.managers.origin.get();
+        self.run_manager(Simulated::new(
+            keys::manager().clone(),
+            settings(&self.setup),
+            origin,
+        ));
+    }
+
+    fn start_manager_on(&mut self, database: DatabaseCopy, provenance: Provenance) {
+        self.managers.origin.update(|it| it + START_TIME);
+        let now = self.managers.origin.get() + self.now;
+        self.run_manager(self.managers.model.successor(database, provenance, now));
+        self.find_the_manager();
+    }
+
+    fn run_manager(&mut self, mut core: Simulated) {
+        core.set_overrides(&self.managers.overrides);
+        let (setup, time, origin) = (self.setup, self.now, self.managers.origin.clone());
+        let (judge, attachments) = (self.judge.clone(), self.attachments.clone());
+        let leader = self.start_node(keys::manager().public(), None, |driver| {
+            let resources = Resources::new(driver.context(), setup.memory_bytes);
+            Role::Manager(Box::new(Manager {
+                core,
+                steward: Steward::new(setup.tuning, resources),
+                origin,
+                time,
+                waiters: BTreeMap::new(),
+                responses: Vec::new(),
+                shown: BTreeMap::new(),
+                judge,
+                attachments,
+                is_deposed: false,
+                to_settle: None,
+            }))
+        });
+        self.managers.leader = Some(leader);
+    }
+
+    /// A host's petition goes to the leader on a link of its own, and a steward's to its own manager.
+    pub(crate) fn deliver_petition(
+        &mut self,
+        (node, key, attachment): (NodeId, PublicKey, Option<AttachmentId>),
+        id: PetitionId,
+        volume: VolumeId,
+        petition: Petition,
+    ) {
+        self.judge.borrow_mut().handle_petition(node, &petition);
+        let Some(attachment) = attachment else {
+            let report = StewardReport::Petition(id, volume, petition);
+            self.with_manager_at(node, |it| it.core.handle_steward_report(report, it.now()));
+            return;
         };
-        self.replace(position, joiner);
-        Some(())
-    }
 
-    pub fn replace(&self, position: Position, joiner: ServerId) {
-        let group = &mut self.facts.borrow_mut().groups[0];
-        if let Some(next) = replace_member(group, position, keys::endpoint(joiner)) {
-            *group = sign(next);
-        }
-    }
-
-    pub fn abandon(&self, position: Position, joiner: ServerId) {
-        let group = &mut self.facts.borrow_mut().groups[0];
-        let next = stonework_ledger::abandon_member(group, position, keys::endpoint(joiner));
-        *group = sign(next.expect("the group has a former member"));
-    }
-
-    fn dismiss_formers(&self) {
-        let (volume, statuses) = (self.rows.borrow().volume.clone(), self.statuses.borrow());
-        let facts = &mut *self.facts.borrow_mut();
-        facts.review_ancestors(&volume);
-        for group in &mut facts.groups {
-            if group.former.is_none()
-                || volume
-                    .share(group.id)
-                    .is_some_and(|share| share.epoch < group.epoch)
-            {
-                continue;
-            }
-            let answered_at = *self
-                .answered_at
-                .borrow_mut()
-                .entry((group.id, group.epoch))
-                .or_insert(volume.revision);
-            let may_dismiss = |volume: &Volume, answered_at| {
-                may_dismiss_former(group, volume, answered_at, |server| {
-                    statuses.get(&(volume.id, group.id, server)).copied()
-                })
-            };
-            let mut remnants = facts.ancestors.iter().filter(|it| !it.is_deleted);
-            if may_dismiss(&volume, answered_at) && remnants.all(|it| may_dismiss(it, it.revision))
-            {
-                *group = sign(Group {
-                    revision: group.revision + 1,
-                    abandoned: Vec::new(),
-                    former: None,
-                    ..(**group).clone()
-                });
-            }
-        }
+        let is_for_steward = matches!(petition, Petition::Share | Petition::Retire(_));
+        let waiter = Waiter::Petition(Petitioner {
+            node,
+            id,
+            attachment,
+            is_refresh: matches!(petition, Petition::Refresh | Petition::RefreshSnapshot(_)),
+            review: (is_for_steward && self.managers.overrides.is_passive).then_some(volume),
+        });
+        let request = Request::Node(NodeRequest::Petition {
+            attachment,
+            volume,
+            petition: self.attachments.borrow_mut().screen(attachment, petition),
+        });
+        let link = self.managers.new_link();
+        self.with_manager(|manager| manager.handle_request(link, key, request, waiter));
     }
 }

@@ -6,11 +6,14 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use stonework_map::{Credentials, Declined, Orders, Petition, PublicKey, ServerId};
+use stonework_control::{AttachmentId, message};
+use stonework_manager_core::Link;
+use stonework_map::{Credentials, Declined, Petition, PublicKey, ServerId, VolumeId};
 use stonework_task::{PetitionId, Time};
 use stonework_wire::{Ask, Body, Request, Response};
 
 use crate::NodeId;
+use crate::long_polls::Poll;
 
 /// Something that happens at a node.
 #[derive(Clone, Debug)]
@@ -29,7 +32,10 @@ pub(crate) enum Event {
     Petition {
         from: NodeId,
         caller: PublicKey,
+        /// A steward has none.
+        attachment: Option<AttachmentId>,
         id: PetitionId,
+        volume: VolumeId,
         petition: Petition,
     },
     Verdict {
@@ -43,8 +49,18 @@ pub(crate) enum Event {
         server: ServerId,
         /// The run that has reported.
         to: NodeId,
-        orders: Orders,
+        link: Link,
+        response: Box<message::Response>,
     },
+    /// The answer to a watch.
+    News {
+        to: NodeId,
+        link: Link,
+        response: Box<message::Response>,
+    },
+    Poll(Box<Poll>),
+    /// It may be time for the node's next report or watch.
+    Call(NodeId),
     Timer(NodeId),
     Sync(NodeId),
     /// One of the jobs ends that the node has given to other threads.
@@ -74,6 +90,10 @@ pub enum Site {
     Learn,
     /// The manager's answer to a heartbeat.
     Orders,
+    /// A server's heartbeat, on its way to the manager.
+    Report,
+    /// The manager's answer to a host's watch.
+    News,
     /// A question for a shared log's highest timestamp or entries.
     Name,
     /// The tags of shared entries.
@@ -83,11 +103,11 @@ pub enum Site {
 
 impl Site {
     /// Every site of sole mode.
-    pub const ALL: [Self; 14] = {
+    pub const ALL: [Self; 16] = {
         use Site::*;
         [
             Append, Confirm, List, Fetch, Put, Get, Amend, Propose, Promise, Answer, Open, Submit,
-            Learn, Orders,
+            Learn, Orders, Report, News,
         ]
     };
 }
@@ -139,13 +159,24 @@ impl Event {
                 ..
             } => Some((Site::Learn, (*to, *id))),
             Self::Orders { to, .. } => Some((Site::Orders, (*to, 0))),
+            Self::News { to, .. } => Some((Site::News, (*to, 0))),
+            Self::Poll(poll) if poll.server.is_some() => Some((Site::Report, (poll.from, 0))),
             _ => None,
         }
+    }
+
+    /// Whether it is one of the messages of a long poll, which come in turn on one link.
+    fn is_long_polls(&self) -> bool {
+        matches!(
+            self,
+            Self::Poll(_) | Self::Orders { .. } | Self::News { .. }
+        )
     }
 
     fn server(&self) -> Option<ServerId> {
         match self {
             Self::Request { to: server, .. } | Self::Response { from: server, .. } => Some(*server),
+            Self::Poll(poll) => poll.server,
             _ => None,
         }
     }
@@ -238,7 +269,7 @@ impl Network {
             return;
         };
 
-        if self.rng.random_bool(self.weather.repetition) {
+        if !event.is_long_polls() && self.rng.random_bool(self.weather.repetition) {
             let due = now + self.long_delay();
             self.schedule(due, event.clone());
         }
@@ -268,7 +299,8 @@ impl Network {
         Duration::from_millis(1 << self.rng.random_range(0..12))
     }
 
-    fn pass_holds(&mut self, event: Event) -> Option<Event> {
+    /// Returns the event unless a hold takes it.
+    pub fn pass_holds(&mut self, event: Event) -> Option<Event> {
         let Some((site, identity)) = event.identity() else {
             return Some(event);
         };
@@ -292,8 +324,8 @@ impl Network {
         let Some(hold) = self.holds.iter_mut().find(catches) else {
             return Some(event);
         };
-        // Orders are never sent again: the next ones answer another report.
-        if site != Site::Orders {
+        // These are never sent again: the next ones belong to another poll.
+        if !event.is_long_polls() {
             hold.caught.insert(identity);
         }
         hold.parked.push(event);
@@ -348,6 +380,11 @@ impl Network {
     pub fn release(&mut self, now: Time) -> bool {
         let oldest = self.holds.front().map(|hold| hold.id);
         oldest.inspect(|&id| self.release_one(id, now)).is_some()
+    }
+
+    /// Ends a hold, and loses its messages.
+    pub fn discard(&mut self, id: HoldId) {
+        self.holds.retain(|hold| hold.id != id);
     }
 
     pub fn release_one(&mut self, id: HoldId, now: Time) {

@@ -11,7 +11,7 @@ use stonework_volume::least_quota_parts;
 
 use crate::bare::{self, FIRST_BARE_SEED};
 use crate::sharing::{self, FIRST_SHARED_SEED};
-use crate::{Action, FIRST_CLONED_SEED, Setup, Site, Violation, Weather, World};
+use crate::{Action, Control, FIRST_CLONED_SEED, Setup, Site, Violation, Weather, World};
 
 /// The aimed scripts, each with its name. `Write@Append` is a write whose Appends reach only some members until `Go`.
 /// With `Write@Append/45` they miss just the last two sixths of the log, whose first sixth has the liars.
@@ -232,7 +232,9 @@ fn aimed_script(seed: u64) -> Option<&'static str> {
 fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
     let mut is_shared = seed >= FIRST_SHARED_SEED;
     if seed >= FIRST_CLONED_SEED {
-        world.descend();
+        if world.descend().is_none() {
+            return world.finish();
+        }
         is_shared = world.rng.random_ratio(1, 3);
     }
     if is_shared {
@@ -351,6 +353,15 @@ fn world_of(seed: u64) -> World {
         tuning: usual.tuning,
         lowers_quotas: rng.random_ratio(1, 3),
         loses_logs: loses_logs && rng.random_ratio(1, if seed % 2 == 1 { 2 } else { 8 }),
+        control: pick(
+            rng,
+            [
+                Control::Steps,
+                Control::Steps,
+                Control::Choices,
+                Control::None,
+            ],
+        ),
     };
     World::new(setup, seed)
 }

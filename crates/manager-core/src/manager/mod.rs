@@ -28,6 +28,7 @@
 mod admins;
 mod events;
 mod hosts;
+mod interventions;
 mod reports;
 mod routing;
 
@@ -37,6 +38,7 @@ use stonework_control::message::{Reply, Request, Response};
 use stonework_control::{AttachmentId, DatabaseSpace, Overview, Refusal, RefusalKind, Role};
 use stonework_map::{GoodSignatures, NodeKey, PinId, PublicKey, ServerId, VolumeId};
 
+pub use self::interventions::Intervention;
 use crate::claims::Claims;
 use crate::confirmation::Revoked;
 use crate::heartbeats::Heartbeats;
@@ -440,7 +442,9 @@ impl Manager {
     fn tick(&mut self) {
         let now = self.liveness.now();
         self.tick_at = now + TICK;
-        self.liveness.notice_silence(&self.registry);
+        if !self.registry.overrides.is_passive {
+            self.liveness.notice_silence(&self.registry);
+        }
         self.liveness.review_blank_disks(&mut self.registry);
         maintenance::expire(&mut self.registry, self.wall_clock.as_secs());
         self.notice_absent_nodes();
@@ -463,13 +467,9 @@ impl Manager {
         // A petition may call for a review, and a review for a record.
         for _ in 0..2 {
             (self.quotas).review(&mut self.registry, self.liveness.now());
-            self.upkeep.review(
-                &mut self.registry,
-                &self.liveness,
-                &self.watchers,
-                &self.quotas,
-                &mut self.commands,
-            );
+            if !self.registry.overrides.is_passive {
+                self.review_upkeep();
+            }
             self.dispatch_events();
             let (records, mut parts) = self.records();
             records.advance(&mut parts);
@@ -484,6 +484,16 @@ impl Manager {
                 )),
             }
         }
+    }
+
+    fn review_upkeep(&mut self) {
+        self.upkeep.review(
+            &mut self.registry,
+            &self.liveness,
+            &self.watchers,
+            &self.quotas,
+            &mut self.commands,
+        );
     }
 
     fn plan(&mut self) {

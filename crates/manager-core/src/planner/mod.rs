@@ -120,6 +120,9 @@ impl Planner {
         size_bytes: u64,
         nearby: Option<Vec<GroupId>>,
     ) -> Result<Vec<GroupId>, Refusal> {
+        if let Some(groups) = &registry.overrides.groups {
+            return Ok(groups.clone());
+        }
         // Measuring a fleet takes milliseconds, and its last plan is at most a few seconds old.
         let is_outdated = self.plan_at.is_some() || self.measured_servers != registry.servers.len();
         if registry.servers.len() <= MAX_SMALL_CLUSTER || is_outdated {
@@ -140,6 +143,9 @@ impl Planner {
         id: VolumeId,
         size_bytes: u64,
     ) -> Result<Vec<GroupId>, Refusal> {
+        if registry.overrides.groups.is_some() {
+            return Ok(Vec::new());
+        }
         self.space = capacity::measure(registry, liveness);
         let entry = &registry.volumes[&id];
         let (code, present) = (entry.record.code, entry.placed_groups());

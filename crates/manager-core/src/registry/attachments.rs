@@ -175,7 +175,8 @@ impl Registry {
         let AttachmentEntry { volume, access, .. } = self.forget_attachment(id);
         let entry = self.want(volume);
         entry.ended_attachments.push(id);
-        entry.needs_fence |= access.may_write();
+        entry.needs_fence |=
+            access.may_write() && !stonework_mutant::mutant!(detaches_without_close);
     }
 
     /// A standby's holder must share the volume for as long as the standby is being read.

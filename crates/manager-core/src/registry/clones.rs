@@ -86,7 +86,7 @@ impl Registry {
         self.end_unknown_attachments(id);
         let entry = self.want(id);
         (entry.wanted_rollback, entry.wanted_flattening) = (Some(pin), None);
-        entry.needs_fence = true;
+        entry.needs_fence = !mutant!(resets_unfenced);
     }
 
     pub(crate) fn want_flattening(&mut self, id: VolumeId, is_wanted: bool) {

@@ -50,6 +50,7 @@ pub(crate) use self::state::{
 };
 pub use self::state::{Meta, State};
 pub(crate) use self::terms::{MAX_TERM, term_of};
+use crate::overrides::Overrides;
 use crate::rows::Change;
 
 /// Whose a key is. This decides which requests the key may make.
@@ -76,6 +77,7 @@ pub struct Registry {
     state: State,
     key: NodeKey,
     events: Vec<Event>,
+    pub(crate) overrides: Overrides,
 
     principals: HashMap<PublicKey, Principal>,
     /// The `admins` of the manager's file, which is no part of any copy of the state.
@@ -137,6 +139,7 @@ impl Registry {
 
         let mut registry = Self {
             events: Vec::new(),
+            overrides: Overrides::default(),
             principals: everyone
                 .filter(|(key, _)| !state.retired_keys.contains_key(key))
                 .collect(),

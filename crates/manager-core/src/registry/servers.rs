@@ -24,6 +24,17 @@ impl Registry {
 
     pub(crate) fn add_server(&mut self, name: String, key: PublicKey, domain: String) -> ServerId {
         let id = self.take_server_id();
+        self.add_server_as(id, name, key, domain);
+        id
+    }
+
+    pub(crate) fn add_server_as(
+        &mut self,
+        id: ServerId,
+        name: String,
+        key: PublicKey,
+        domain: String,
+    ) {
         audit!(
             INFO,
             server = name,
@@ -37,7 +48,6 @@ impl Registry {
         );
         self.principals.insert(key, Principal::Server(id));
         self.events.push(Event::ServerRegistered(id));
-        id
     }
 
     /// Refuses the server's key for good, and the server destroys it when it hears of that.

@@ -765,7 +765,6 @@ impl State {
         }
     }
 
-    /// Whether the volume is deleted, or is about to be.
     /// How many servers the cluster has.
     pub fn count_servers(&self) -> usize {
         self.servers.len()
@@ -779,6 +778,7 @@ impl State {
             .count()
     }
 
+    /// Whether the volume is deleted, or is about to be.
     pub(crate) fn is_deleted(&self, id: VolumeId) -> bool {
         self.volumes[&id].is_deleted
     }

@@ -88,10 +88,11 @@ pub struct Steward {
 }
 
 impl Steward {
-    /// A steward whose closes work by these sizes and times.
-    pub fn new(tuning: Tuning) -> Self {
+    /// A steward whose closes work by these sizes and times, and share these resources.
+    pub fn new(tuning: Tuning, resources: Resources) -> Self {
         Self {
             tuning,
+            resources: resources.into(),
             ..Self::default()
         }
     }

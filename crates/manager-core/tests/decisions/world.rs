@@ -162,6 +162,7 @@ impl World {
             holder_grace: HOLDER_GRACE,
             shards_per_server: 12,
             reviews_per_tick,
+            moves_per_server: 2,
         };
         let manager = Simulated::new(key("manager"), settings, now);
         let mut world = Self {

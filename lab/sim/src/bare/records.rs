@@ -24,9 +24,11 @@ pub fn restore_between_records(run: &mut Run) {
     for _ in 0..run.rng.random_range(1..4) {
         let action = run.pick([Grow, Grow, Detach, Takeover, Commit]);
         let (site, reached) = (Site::Propose, run.pick([0, 1, 1, 1, 2, 2, 3, 3, 4, 6]));
-        let late = run.delay(site, run.line[reached..].concat(), |run| {
-            run.story.step(action)
-        });
+        let unreached = run.line[reached..].concat();
+        let late = match action != Commit && !run.one_in(4) {
+            true => run.story.delay_record(action, unreached),
+            false => run.delay(site, unreached, |run| run.story.step(action)),
+        };
         run.maybe(Kill);
         for _ in 0..run.rng.random_range(1..3) {
             let unheard = if has_liars {

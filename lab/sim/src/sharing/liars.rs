@@ -145,17 +145,9 @@ impl World {
             return None;
         };
         let (session, since) = (session.clone(), *since);
-        let key = {
-            let sharers = &self.facts.borrow().sharers;
-            let mut all = sharers.present.values().chain(&sharers.ended);
-            all.find(|one| one.key.public() == self.nodes[&node].key)?
-                .key
-                .clone()
-        };
-        if let Some(credentials) = self
-            .credentials_of(&key.public())
-            .filter(|it| it.grant.is_some())
-        {
+        let id = self.nodes[&node].attachment?;
+        let key = self.attachment(id).key;
+        if let Some(credentials) = self.credentials_of(id).filter(|it| it.grant.is_some()) {
             session.update(credentials);
         }
 

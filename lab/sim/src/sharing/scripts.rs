@@ -81,7 +81,7 @@ impl Step {
         let others = [
             Write, Patch, Large, Burst, Trim, Read, Status, OldRead, OldWrite, Lie, Move, Reclose,
             Snapshot, Inspect, Delete, Grow, Replace, Tidy, Admit, Notify, Corrupt, Restart, Down,
-            Cut, Mend, Backup, OldDisk, Rot, Outage, Restore, Wait, Go,
+            Cut, Mend, Backup, OldDisk, Rot, Outage, Restore, Revert, Wait, Go,
         ];
         own.into_iter().chain(others.map(Other))
     }
@@ -299,7 +299,7 @@ impl World {
 
             let may_write = self
                 .attachment_of(node)
-                .is_some_and(|it| it.role == Role::Writer);
+                .is_some_and(|it| it.listed.access.may_write());
             match rng.random_range(0..8) {
                 0 if may_write => self.trim(node, sectors),
                 1..5 if may_write => self.write(node, sectors),

@@ -106,6 +106,7 @@ fn members_that_have_forgotten_the_fence_acknowledge_nothing() {
         story.step(Action::Backup);
         story.corrupt(0, Lie::Deny);
         story.place_logs_on(6..12);
+        story.hold(Site::Propose, [5]);
         story.hold(Site::List, [5]);
         story.hold(Site::Submit, []);
         story.takeover();
@@ -158,12 +159,15 @@ fn a_member_that_has_forgotten_a_whole_volume_unnoticed_does_not_speak_for_its_r
 #[test]
 fn a_live_holder_leaves_a_log_whose_members_have_all_lost_their_disks() {
     Story::tell(|story| {
+        // The manager admits no blank disks in place of most of a group.
+        story.place_logs_on(6..12);
         let holder = story.takeover();
         story.write(holder, 0);
-        for server in 0..6 {
+        for server in 6..12 {
             story.world.lose_rows(ServerId(server), true);
         }
         story.wait(1);
+        story.heartbeats(Story::ALL);
         story.heartbeats(Story::ALL);
         story.step(Action::Notify);
 

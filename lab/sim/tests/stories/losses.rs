@@ -214,6 +214,8 @@ fn every_disk_in_turn_is_emptied_or_rolled_back_and_is_rebuilt() {
             for server in 0..6 {
                 assert!(story.write(holder, server.into()).is_done());
                 story.heartbeats(Story::ALL);
+                // The manager takes a moment to see that the last disk has been rebuilt.
+                story.wait(1);
                 story.world.lose_disk(ServerId(server), is_emptied);
                 for _ in 0..3 {
                     story.heartbeats(Story::ALL);

@@ -10,10 +10,10 @@ fn a_closer_that_hides_the_fence_does_not_let_the_old_holder_read() {
         let old = story.takeover();
         story.write(old, 0);
         story.place_logs_on(0..6);
-        let liar = story.lying_takeover();
 
         // Three members would be enough for any other record, and the other three for a fence check.
         story.cut_off(9..12);
+        let liar = story.lying_takeover();
         story.lie(liar, async |liar| liar.commit(1, &[]).await);
         let new = story.takeover();
         story.write(new, 0);
@@ -61,7 +61,8 @@ fn a_liar_cannot_take_the_next_holders_segment_ids() {
     Story::tell(|story| {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
-            let generation = Generation(liar.volume().revision + 1);
+            // A notice and a fence go before the next opening.
+            let generation = Generation(liar.volume().revision + 3);
             for number in 1..5 {
                 let segment = liar.segment(Mark { generation, number });
                 liar.put(segment, Vec::new(), &Spread::all()).await;

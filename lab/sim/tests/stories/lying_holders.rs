@@ -332,6 +332,10 @@ fn a_volume_is_closed_after_its_quota_has_fallen_below_what_a_liar_has_stored() 
             assert!(liar.volume().shares[0].quota_parts < 12);
             liar.append(write_of(2, 7), &Spread::all()).await;
         });
+        let closer = story.takeover();
+        let read = story.read(closer, 0);
+        story.wait(10);
+        story.must_succeed(read);
     });
 }
 

@@ -71,7 +71,7 @@ fn a_pointer_to_the_next_holders_segment_never_turns_into_data() {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
             // The next holder's first write takes the number 1, and its first pack the number 2.
-            let generation = Generation(liar.volume().revision + 2);
+            let generation = Generation(liar.volume().revision + 4);
             let future = liar.segment(Mark {
                 generation,
                 number: 2,

@@ -1,7 +1,7 @@
 //! Server 6 replaces member 5, whose receipts must count for just long enough.
 
 use stonework_lab_sim::{Action, Lie, NodeId, Site, Spread, Story};
-use stonework_map::Petition;
+use stonework_map::{Petition, ServerId};
 
 /// Member 0 misses a large write, so its certificate needs the receipt of 5.
 fn write_large_without_0(story: &mut Story, holder: NodeId) {
@@ -65,6 +65,27 @@ fn the_former_member_stays_while_it_has_one_of_only_four_true_columns() {
 }
 
 #[test]
+fn the_former_member_stays_beside_a_joiner_that_lies() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.heartbeats(Story::ALL);
+        story.corrupt(1, Lie::Deny);
+        write_large_without_0(story, holder);
+        story.world.reform(ServerId(1));
+        story.hold(Site::Get, Story::ALL);
+        story.replace(5, 6);
+        story.corrupt(6, Lie::Deny);
+
+        // Members 0 and 1 lack the segment once it is committed, and only the joiner says otherwise of itself.
+        story.heartbeats(Story::ALL);
+        story.heartbeats(Story::ALL);
+        story.step(Action::Notify);
+        story.heartbeats(Story::ALL);
+        story.heartbeats(Story::ALL);
+    });
+}
+
+#[test]
 fn a_member_and_its_successor_count_once() {
     Story::tell(|story| {
         let liar = story.lying_holder();
@@ -92,6 +113,7 @@ fn the_former_members_receipt_is_void_once_it_is_free_to_leave() {
 
         // The members lack nothing of the first commit, and say so only after the second.
         story.heartbeats(Story::ALL);
+        story.hold(Site::Get, Story::ALL);
         story.lie(liar, async move |liar| liar.commit(4, &[&segment]).await);
         story.heartbeats(Story::ALL);
     });
@@ -123,15 +145,19 @@ fn a_joiner_whose_records_have_gone_back_keeps_its_pieces() {
     Story::tell(|story| {
         story.place_logs_on(6..12);
         let holder = story.takeover();
-        story.corrupt(1, Lie::Deny);
-        story.heartbeats([6]);
-        story.step(Action::Backup);
+
+        // A server has a record of a group that it is not in only if it has left that group.
         story.replace(5, 6);
+        story.world.settle();
+        story.heartbeats(Story::ALL);
+        story.step(Action::Backup);
+        story.corrupt(1, Lie::Deny);
+        story.replace(5, 5);
         story.step(Action::Notify);
 
         story.hold(Site::Get, Story::ALL);
         write_large_without_0(story, holder);
         story.commit(holder);
-        story.roll_back([6]);
+        story.roll_back([5]);
     });
 }

@@ -1,7 +1,7 @@
 //! A manager that is restored from a back-up must find every record that its predecessor has signed.
 //!
-//! Growing the volume makes a record of which no server hears but through its proposal. Each story ends
-//! with a takeover, which would use that record's revision again.
+//! Growing the volume makes a record of which no server hears but through its proposal. A restored
+//! manager that misses that record uses its revision again, for the notice of its recovery.
 
 use stonework_lab_sim::{Action, Lie, Site, Story};
 use stonework_map::ServerId;
@@ -21,10 +21,8 @@ fn restore_without(story: &mut Story, servers: impl stonework_lab_sim::Servers) 
 fn a_restored_manager_asks_the_log_and_not_the_group() {
     Story::tell(|story| {
         story.place_logs_on(6..12);
-        story.takeover();
-        story.step(Action::Backup);
-        let holder = story.takeover();
-        story.write(holder, 0);
+        hold_and_back_up(story);
+        story.step(Action::Grow);
         story.step(Action::Restore);
         story.takeover();
     });
@@ -45,7 +43,7 @@ fn a_record_that_a_liar_and_one_member_have_stored_is_not_signed() {
     Story::tell(|story| {
         hold_and_back_up(story);
         story.corrupt(0, Lie::Deny);
-        story.delay(Site::Propose, 2..6, |story| story.step(Action::Grow));
+        story.delay_record(Action::Grow, 2..6);
         restore_without(story, [1]);
         story.takeover();
     });
@@ -56,7 +54,7 @@ fn a_restored_manager_does_not_make_do_with_four_answers() {
     Story::tell(|story| {
         hold_and_back_up(story);
         story.corrupt(0, Lie::Deny);
-        story.delay(Site::Propose, 3..6, |story| story.step(Action::Grow));
+        story.delay_record(Action::Grow, 3..6);
         restore_without(story, [1, 2]);
         story.step(Action::Takeover);
     });
@@ -71,7 +69,7 @@ fn two_sets_of_four_decide_the_next_record_in_a_log_without_room() {
             assert_eq!(story.record().log.quota_bytes, 0);
             story.step(Action::Backup);
             story.corrupt(0, Lie::Deny);
-            story.delay(Site::Propose, stored..6, |story| story.step(Action::Grow));
+            story.delay_record(Action::Grow, stored..6);
             restore_without(story, unheard.clone());
             story.step(Action::Takeover);
         });
@@ -82,9 +80,8 @@ fn two_sets_of_four_decide_the_next_record_in_a_log_without_room() {
 fn the_old_manager_signs_nothing_once_the_restored_one_has_asked() {
     Story::tell(|story| {
         hold_and_back_up(story);
-        let late = story.delay(Site::Propose, 0..6, |story| story.step(Action::Grow));
+        let late = story.delay_record(Action::Grow, 0..6);
         story.step(Action::Restore);
-        story.step(Action::Detach);
         story.go(late);
     });
 }
@@ -99,9 +96,11 @@ fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors
         // The second restored manager moves the log to servers of which it has asked no promise.
         story.step(Action::Restore);
         story.place_logs_on(6..12);
-        story.takeover();
+        let holder = story.takeover();
         story.heartbeats(Story::ALL);
+        story.write(holder, 0);
         story.go(slow);
+        story.commit(holder);
     });
 }
 
@@ -109,7 +108,8 @@ fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors
 fn a_proposal_that_was_found_at_one_member_is_proposed_again() {
     Story::tell(|story| {
         hold_and_back_up(story);
-        story.delay(Site::Propose, 1..6, |story| story.step(Action::Grow));
+        story.delay(Site::Propose, 1..6, |story| story.step(Action::Commit));
+        story.step(Action::Kill);
         let answers = story.delay(Site::Answer, 0..5, |story| restore_without(story, [5]));
 
         // The restored manager has its answers, and then reaches nobody.
@@ -125,9 +125,8 @@ fn a_proposal_that_was_found_at_one_member_is_proposed_again() {
 fn of_two_proposals_that_of_the_later_term_is_taken() {
     Story::tell(|story| {
         hold_and_back_up(story);
-        story.delay(Site::Propose, 1..6, |story| story.step(Action::Grow));
-        restore_without(story, [0]);
-        story.delay(Site::Propose, [0], |story| story.step(Action::Detach));
+        story.delay_record(Action::Grow, 1..6);
+        story.delay(Site::Propose, [0], |story| restore_without(story, [0]));
         restore_without(story, [5]);
     });
 }
@@ -175,7 +174,17 @@ fn the_records_of_a_detached_volume_are_found_too() {
 #[test]
 fn a_manager_from_before_the_servers_starts_makes_a_log_that_they_speak_for() {
     Story::tell(|story| {
+        for server in (6..12).map(ServerId) {
+            story.world.lose_disk(server, true);
+            story.world.reform(server);
+        }
+        story.wait(1);
+        story.heartbeats(Story::ALL);
+
+        story.hold(Site::Report, 6..12);
         story.step(Action::Restore);
+        story.wait(1);
+        story.place_logs_on(6..12);
         let holder = story.takeover();
         let write = story.write(holder, 0);
         story.must_succeed(write);
@@ -188,7 +197,7 @@ fn a_member_that_has_lost_its_disk_does_not_stand_in_for_the_survivor_with_the_p
         story.takeover();
         story.give_up([0, 1]);
         story.step(Action::Backup);
-        story.delay(Site::Propose, 3..6, |story| story.step(Action::Grow));
+        story.delay_record(Action::Grow, 3..6);
 
         story.world.lose_disk(ServerId(1), true);
         restore_without(story, [0, 2]);

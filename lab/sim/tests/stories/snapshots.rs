@@ -34,7 +34,13 @@ fn a_commit_lands_although_a_snapshot_goes_between_its_votes() {
         let votes = story.delay(Site::Amend, [3, 4, 5], |story| story.commit(holder));
         story.step(Action::Delete);
         story.heartbeats(Story::ALL);
+        let before = story.record().view.commit;
         story.go(votes);
+        story.wait(5);
+        assert!(
+            story.record().view.commit > before,
+            "a promise is broken: Stall: the commit does not land"
+        );
     });
 }
 

@@ -144,12 +144,14 @@ fn a_restarted_guest_without_a_quorum_does_not_miss_what_it_wrote_before() {
 fn a_guest_whose_log_is_older_than_its_claim_reads_beside_two_dead_servers() {
     Story::tell(|story| {
         let [guest, _] = with_a_reader(story);
-        let attached = story.join_lying(Role::Writer);
         story.detach(guest);
+        let successor = story.world.join_exclusively().expect("a manager is up");
+        let claim = story.hold_for(successor, Site::Open, []);
+        story.step(Action::Reclose);
         story.wait(1);
         assert!(story.record().is_shared() && story.record().log.quota_bytes > 0);
 
-        let successor = (story.world.restart_handle(attached)).expect("a manager is up");
+        story.go(claim);
         story.ready(successor);
         story.step(Action::Notify);
         let write = story.write(successor, 2);

@@ -70,7 +70,8 @@ fn a_read_that_meets_a_write_in_flight_takes_two_rounds() {
 #[test]
 fn a_standby_leaves_the_holder_in_sole_mode_until_it_reads() {
     Story::tell(|story| {
-        let holder = story.join(Role::Writer);
+        let holder = story.world.join_exclusively().expect("a manager is up");
+        story.ready(holder);
         let held = story.record().log.id;
         let standby = story.join(Role::Standby);
         story.ready(standby);
