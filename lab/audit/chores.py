@@ -287,7 +287,7 @@ def luks(c):
 
     with c.phase("LUKS", "steady"):
         for volume in "secret", "open":
-            c.do("volume", "create", volume, "--size", "64M", "--code", c.code)
+            c.do("volume", "create", volume, "--size", "64M", "--code", c.code, "--no-encryption")
             c.attach(volume, "g0")
         key, uri = ["--object", "secret,id=key,data=sesame"], c.uri("g0", "secret")
         # qemu-img gives up if its timing of the hash ends within one tick of the kernel, as that of SHA-256 can.

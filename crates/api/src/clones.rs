@@ -32,6 +32,7 @@ pub(crate) async fn clone_volume(
                 near: new.near.clone(),
                 grow_to_bytes: new.grow_to_bytes.unwrap_or(0),
                 limits: new.limits.into(),
+                is_plain: new.encrypted == Some(false),
             },
         };
         make(&caller, new.name.clone(), request).await

@@ -65,6 +65,10 @@ pub struct NewVolume {
     pub grow_to_bytes: Option<u64>,
     #[serde(default)]
     pub limits: Limits,
+    /// Only an admin's token may make it false, and it never changes.
+    #[schema(default = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub encrypted: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -81,6 +85,10 @@ pub struct NewClone {
     pub grow_to_bytes: Option<u64>,
     #[serde(default)]
     pub limits: Limits,
+    /// As for a new volume, whatever the source is.
+    #[schema(default = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub encrypted: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -144,6 +152,8 @@ pub struct Volume {
     #[schema(schema_with = code)]
     pub code: Code,
     pub limits: Limits,
+    /// Whether what is written to it is encrypted. What a clone inherits stays as its source has it.
+    pub encrypted: bool,
     pub attachments: Vec<Attachment>,
     /// False while a host that has been detached may still write.
     pub fence_holds: bool,
@@ -164,6 +174,7 @@ impl From<control::VolumeView> for Volume {
             block_bytes: view.block_bytes,
             code: view.code,
             limits: view.limits.into(),
+            encrypted: view.encrypted,
             attachments: view.attachments.into_iter().map(Into::into).collect(),
             parent: view.parent.map(|it| Parent {
                 volume: it.volume,

@@ -64,6 +64,7 @@ pub(crate) async fn create_volume(
         near: new.near,
         grow_to_bytes: new.grow_to_bytes.unwrap_or(0),
         limits: new.limits.into(),
+        is_plain: new.encrypted == Some(false),
     };
     make(
         &caller,

@@ -217,7 +217,12 @@ impl Attachment {
     pub(crate) fn note_credentials(&self, credentials: &Credentials) {
         let mut newest = lock(&self.0.credentials);
         if credentials.volume.revision >= newest.volume.revision {
-            *newest = credentials.clone();
+            // Only the first credentials have keys, and the network may not have opened the volume yet.
+            let keys = std::mem::take(&mut newest.keys);
+            *newest = Credentials {
+                keys,
+                ..credentials.clone()
+            };
         }
     }
 

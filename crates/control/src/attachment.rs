@@ -111,6 +111,6 @@ pub struct SignedAttachment {
 pub struct FoundAttachment {
     /// The node's attachment.
     pub attachment: Attachment,
-    /// The volume's newest credentials.
+    /// The volume's newest credentials, with the right keys.
     pub credentials: Credentials,
 }

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use stonework_map::{Access, Code, GroupId, Limits, PublicKey, ServerId, VolumeId};
@@ -22,7 +24,7 @@ pub struct VolumeSpec {
 }
 
 /// The optional choices about a new volume. Most bear on its first groups.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Placement {
     /// The volume goes in the groups of the volumes that are attached to this node, as far as the
     /// servers' fill allows.
@@ -32,6 +34,36 @@ pub struct Placement {
     pub grow_to_bytes: u64,
     /// The rate limits that it begins with.
     pub limits: Limits,
+    /// The volume is not encrypted. Only an admin may ask for that.
+    pub is_plain: bool,
+}
+
+/// The manager stores a hash of each API request's bytes with its idempotency key, and a request may be
+/// repeated after an upgrade. So `is_plain` shares the byte that says whether there is a `near`, and a
+/// request that leaves it unset has the bytes of the releases without it.
+impl BorshSerialize for Placement {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[u8::from(self.near.is_some()) | u8::from(self.is_plain) << 1])?;
+        if let Some(near) = &self.near {
+            BorshSerialize::serialize(near, writer)?;
+        }
+        BorshSerialize::serialize(&(self.grow_to_bytes, self.limits), writer)
+    }
+}
+
+impl BorshDeserialize for Placement {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flags @ 0..4 = u8::deserialize_reader(reader)? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let near = (flags & 1 != 0).then(|| String::deserialize_reader(reader));
+        Ok(Self {
+            near: near.transpose()?,
+            grow_to_bytes: u64::deserialize_reader(reader)?,
+            limits: Limits::deserialize_reader(reader)?,
+            is_plain: flags & 2 != 0,
+        })
+    }
 }
 
 impl Placement {
@@ -74,6 +106,8 @@ pub struct VolumeView {
     pub io_per_second: VolumeIo,
     /// Set if it is a clone that has not been flattened.
     pub parent: Option<ParentView>,
+    /// Whether what is written to it is encrypted. What a clone inherits stays as its ancestors have it.
+    pub encrypted: bool,
 }
 
 /// The snapshot whose blocks a clone shares.

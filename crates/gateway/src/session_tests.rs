@@ -90,6 +90,7 @@ fn attachment() -> stonework_client::Attachment {
         is_deleted: false,
         grants: Default::default(),
         name: "v".into(),
+        keys: Vec::new(),
     };
     let credentials = Credentials {
         volume: Signed::new(volume, &key).verify(&key.public()).unwrap(),
@@ -97,6 +98,7 @@ fn attachment() -> stonework_client::Attachment {
         endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
+        keys: Vec::new(),
     };
 
     let address = ManagerAddress {

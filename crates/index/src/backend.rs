@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use stonework_catalog::Catalogs;
-use stonework_map::{CatalogRoot, Certified, GroupId, Line, Mark, SegmentId};
+use stonework_map::{CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, VolumeId};
 use stonework_segment::Segments;
 use stonework_task::Unavailable;
 use stonework_wire::Priority;
@@ -16,6 +16,9 @@ pub(crate) trait Backend {
     fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified>;
 
     fn free_parts(&self) -> u64;
+
+    /// Only guests' blocks are encrypted, and pages are not.
+    fn cipher(&self, volume: VolumeId) -> &Cipher;
 
     /// Whether a snapshot waits for a commit, so that the one in flight should end soon.
     fn is_awaited(&self) -> bool;
@@ -49,6 +52,10 @@ impl Backend for Servers {
 
     fn free_parts(&self) -> u64 {
         self.segments.free_parts()
+    }
+
+    fn cipher(&self, volume: VolumeId) -> &Cipher {
+        self.segments.session().cipher(volume)
     }
 
     /// A close serves every snapshot itself, and must make room for the next log.

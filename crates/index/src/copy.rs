@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use stonework_map::{Certified, MAX_SEGMENT_BLOCKS, Mark, SegmentId};
+use stonework_map::{Certified, Cipher, Grain, MAX_SEGMENT_BLOCKS, Mark, SegmentId, VolumeId};
+use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, Value};
@@ -117,9 +118,11 @@ async fn copy_batch(
     batch.sort_unstable_by_key(|extent| extent.start);
 
     for extents in cut(&batch, segment_blocks) {
-        let data = extents.iter().map(source).flat_map(|(segment, blocks)| {
-            let read = read[&segment].as_ref().expect("it was read");
-            blocks.map(|block| read[&(block as u16)].clone())
+        let data = extents.iter().flat_map(|extent| {
+            let (segment, blocks) = source(extent);
+            let (owner, read) = read[&segment].as_ref().expect("it was read");
+            let blocks = blocks.map(|block| read[&(block as u16)].clone());
+            under_own_key(tree, *owner, extent.start, blocks)
         });
         let stored = tree.backend.put(mark, data.collect()).await;
 
@@ -137,18 +140,39 @@ async fn copy_batch(
     copies
 }
 
+/// A block keeps its address, and so its ciphertext, unless it comes from an ancestor's segment.
+fn under_own_key(
+    tree: &Tree,
+    owner: VolumeId,
+    first_address: u64,
+    blocks: impl Iterator<Item = Bytes>,
+) -> impl Iterator<Item = Bytes> {
+    let (from, to) = match owner == tree.volume() || mutant!(flattens_under_old_key) {
+        true => (&Cipher::Plain, &Cipher::Plain),
+        false => (
+            tree.backend.cipher(owner),
+            tree.backend.cipher(tree.volume()),
+        ),
+    };
+    let (mut decryptor, mut encryptor) = (from.decryptor(Grain::Block), to.encryptor(Grain::Block));
+    (first_address..)
+        .zip(blocks)
+        .map(move |(address, block)| encryptor.apply(address, decryptor.apply(address, block)))
+}
+
+/// The blocks, and the volume whose segment has them. Only the line says that, and the pointer does not.
 async fn read(
     tree: &Tree,
     segment: SegmentId,
     mut blocks: Vec<u16>,
-) -> Option<BTreeMap<u16, Bytes>> {
+) -> Option<(VolumeId, BTreeMap<u16, Bytes>)> {
     // A liar may have pointed at a block twice.
     blocks.sort_unstable();
     blocks.dedup();
     let line = tree.line(segment).await?;
     let data = tree.backend.read(&line, &blocks, Priority::Background);
     let data = data.await.ok()?;
-    Some(blocks.into_iter().zip(data).collect())
+    Some((line.segment.volume, blocks.into_iter().zip(data).collect()))
 }
 
 fn source(extent: &Extent) -> (SegmentId, std::ops::Range<usize>) {

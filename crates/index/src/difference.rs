@@ -18,6 +18,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, stream};
+use stonework_map::Grain;
+use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, Value, gaps};
@@ -318,7 +320,7 @@ async fn decide(
     (blocks, difference)
 }
 
-/// The extent's blocks, unless one of them is invalid.
+/// The extent's blocks, unless one of them is invalid. They are decrypted, since a flattening changes their key.
 async fn read(tree: &Tree, extent: Extent) -> Option<Vec<Bytes>> {
     let (segment, blocks) = extent.source()?;
     let line = tree.line(segment).await?;
@@ -327,8 +329,12 @@ async fn read(tree: &Tree, extent: Extent) -> Option<Vec<Bytes>> {
         return None;
     }
     let blocks = Vec::from_iter(blocks.map(|block| block as u16));
-    Some(
-        tree.retry(|| tree.backend.read(&line, &blocks, Priority::Guest))
-            .await,
-    )
+    let stored = tree
+        .retry(|| tree.backend.read(&line, &blocks, Priority::Guest))
+        .await;
+    let cipher = tree.backend.cipher(line.segment.volume);
+    mutant!(compares_ciphertext => let cipher = &stonework_map::Cipher::Plain);
+    let mut decryptor = cipher.decryptor(Grain::Block);
+    let decrypt = |(address, block)| decryptor.apply(address, block);
+    Some((extent.start..).zip(stored).map(decrypt).collect())
 }

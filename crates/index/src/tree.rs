@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashMap;
 use stonework_map::{
     Ancestor, BLOCK_BYTES, GroupId, Line, MAX_SEGMENT_BLOCKS, SegmentId, Verified, View, Volume,
+    VolumeId,
 };
 use stonework_mutant::mutant;
 use stonework_task::Context;
@@ -99,6 +100,10 @@ impl Tree {
 
     pub fn view(&self) -> &View {
         view_of(&self.record, self.pin)
+    }
+
+    pub fn volume(&self) -> VolumeId {
+        self.record.id
     }
 
     pub fn is_pinned(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use stonework_map::{
     Ancestor, Ancestry, Commit, Incarnation, Limits, LogId, Pin, PinId, Share, View, Volume,
-    VolumeId,
+    VolumeId, WrappedKey,
 };
 use stonework_mutant::mutant;
 
@@ -23,14 +23,19 @@ pub fn ancestors_of(parent: &Volume, pin: &Pin) -> Vec<Ancestor> {
 /// The first record of a volume that has the contents of the parent's pin.
 ///
 /// Its revisions go on from the parent's, so that its marks and its logs lie above all that it inherits.
+/// It writes under `key`, or else plain text, and never under its parent's key.
 pub fn clone_of(
     parent: &Volume,
     pin: &Pin,
-    (id, name): (VolumeId, String),
+    (id, name, key): (VolumeId, String, Option<WrappedKey>),
     shares: Vec<Share>,
     plan: impl FnOnce(&Volume) -> LogPlan,
 ) -> Volume {
+    let ancestors = ancestors_of(parent, pin);
+    let is_inherited = |key: &&WrappedKey| ancestors.iter().any(|it| it.volume == key.volume);
+    let inherited_keys = parent.keys.iter().filter(is_inherited).copied();
     let mut first = Volume {
+        keys: inherited_keys.chain(key).collect(),
         id,
         name,
         shares,
@@ -42,7 +47,7 @@ pub fn clone_of(
         pins: Vec::new(),
         grants: Default::default(),
         ancestry: Ancestry {
-            ancestors: ancestors_of(parent, pin),
+            ancestors,
             flattened_blocks: None,
         },
         ..copy(parent)

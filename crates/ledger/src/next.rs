@@ -160,6 +160,8 @@ pub fn restart_close(next: Volume, steward: PublicKey) -> Volume {
 pub fn delete(volume: &Volume) -> Volume {
     let mut next = fence(volume);
     next.is_deleted = true;
+    // Servers keep this record for good.
+    next.keys.clear();
     unpin(&mut next, |_| true);
     next.view = View {
         commit: volume.view.commit + 1,

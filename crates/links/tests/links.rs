@@ -124,6 +124,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
         is_deleted: false,
         grants: Default::default(),
         name: "v".into(),
+        keys: Vec::new(),
     };
     Credentials {
         volume: Signed::new(volume, key).verified_before().unwrap(),
@@ -135,6 +136,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
         }],
         demands: Demands::default(),
         grant: None,
+        keys: Vec::new(),
     }
 }
 

@@ -11,6 +11,7 @@ mod confirmation;
 mod deletions;
 mod domains;
 mod heartbeats;
+mod key_release;
 mod liveness;
 mod logs;
 mod long_polls;

@@ -240,6 +240,22 @@ impl Recovery {
         liveness[id].is_up() && liveness[id].ahead_in.is_empty() && !self.awaits(registry, id)
     }
 
+    /// Whether the state has every revocation that the server has. Each report names the newest, which is enough
+    /// for a state that has never been restored.
+    pub(crate) fn has_told_revocations(
+        &self,
+        registry: &Registry,
+        liveness: &Liveness,
+        id: ServerId,
+    ) -> bool {
+        let is_asked =
+            !registry.is_current() || registry.doubts_admins() || registry.meta.resumed_at > 0;
+        match is_asked {
+            true => (self.showings.get(&id)).is_some_and(|it| it.has_shown_revocations),
+            false => liveness.get(id).is_some_and(|it| it.has_reported()),
+        }
+    }
+
     /// Ends the doubt about the admins, if enough servers have been heard.
     pub(crate) fn review_doubts(&self, registry: &mut Registry, liveness: &Liveness) {
         let heard = liveness

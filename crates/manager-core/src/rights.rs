@@ -407,8 +407,13 @@ impl TenantRights<'_> {
             near,
             grow_to_bytes,
             limits,
+            is_plain,
         } = placement;
         self.check_own(name)?;
+        if *is_plain && !mutant!(tenant_chooses_plain) {
+            return Err(forbidden("a tenant cannot turn encryption off")
+                .hint("leave out `encrypted`, or ask an admin"));
+        }
         near.iter().try_for_each(|it| self.check_host(it))?;
         if ![Limits::default(), allowance.limits].contains(limits) {
             return Err(forbidden("a tenant cannot choose its own rate limits"));

@@ -256,17 +256,19 @@ impl Simulated {
         self.manager.unfinished_work()
     }
 
-    /// The volume's newest credentials, unless the manager has yet to relearn them.
+    /// The volume's newest credentials with its keys, unless the manager has yet to relearn them.
     pub fn credentials(&self, volume: VolumeId) -> Option<Credentials> {
         let registry = self.manager.registry();
-        (!registry.volumes.get(&volume)?.needs_relearning).then(|| registry.credentials(volume))
+        (!registry.volumes.get(&volume)?.needs_relearning)
+            .then(|| registry.with_keys(registry.credentials(volume)))
     }
 
     /// The same for the node that has this attachment.
     pub fn credentials_of(&self, id: AttachmentId) -> Option<Credentials> {
         let registry = self.manager.registry();
         let volume = registry.attachments.get(&id)?.volume;
-        (!registry.volumes[&volume].needs_relearning).then(|| registry.credentials_of(id))
+        (!registry.volumes[&volume].needs_relearning)
+            .then(|| registry.with_keys(registry.credentials_of(id)))
     }
 
     /// Whether the manager knows of the attachment.
@@ -284,10 +286,10 @@ impl Simulated {
         self.manager.registry().snapshot_named(volume, name)
     }
 
-    /// The newest credentials of each volume, deleted or not.
+    /// The newest credentials of each volume, deleted or not, with its keys.
     pub fn volumes(&self) -> impl Iterator<Item = Credentials> {
         let registry = self.manager.registry();
-        registry.volumes.keys().map(|&id| registry.credentials(id))
+        (registry.volumes.keys()).map(|&id| registry.with_keys(registry.credentials(id)))
     }
 }
 

@@ -560,7 +560,8 @@ impl Upkeep {
         };
         self.settling.insert(id, settling);
         self.last_settled = id;
-        commands.push(StewardCommand::Settle(registry.credentials(id)));
+        let credentials = registry.with_keys(registry.credentials(id));
+        commands.push(StewardCommand::Settle(credentials));
     }
 
     fn should_flatten(&self, volume: &Volume, now: Instant) -> bool {

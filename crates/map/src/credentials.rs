@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BadRecord, Claim, Endpoint, Grant, Group, GroupId, LogId, Mode, PinId, PublicKey, Signed,
-    Verified, Volume,
+    BadRecord, Claim, Endpoint, Grant, Group, GroupId, Key, Keyring, LogId, Mode, PinId, PublicKey,
+    Signed, Verified, Volume, WrongKey,
 };
 
 /// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
@@ -32,6 +32,7 @@ pub struct SignedCredentials {
     pub endpoints: Vec<Endpoint>,
     pub demands: Demands,
     pub grant: Option<Signed<Grant>>,
+    pub keys: Vec<Key>,
 }
 
 /// A volume's record, with those of its groups.
@@ -47,6 +48,8 @@ pub struct Credentials {
     pub demands: Demands,
     /// The client's grant, which it has whenever the log is shared.
     pub grant: Option<Verified<Grant>>,
+    /// The [keys](Volume::needed_keys), in the credentials with which a volume is opened, and in no others.
+    pub keys: Vec<Key>,
 }
 
 impl Credentials {
@@ -55,12 +58,17 @@ impl Credentials {
         self.groups.iter().find(|group| group.id == id)
     }
 
+    /// The ciphers, if the credentials have the right keys.
+    pub fn keyring(&self) -> Result<Keyring, WrongKey> {
+        Keyring::new(&self.volume, &self.keys)
+    }
+
     /// Whether a pin is demanded that the record does not have.
     pub fn lacks_pins(&self) -> bool {
         (self.demands.pins.iter()).any(|&id| self.volume.pins.iter().all(|pin| pin.id != id))
     }
 
-    /// The credentials with their signatures, to pass on.
+    /// The credentials with their signatures, as the manager sends them.
     pub fn signed(&self) -> SignedCredentials {
         SignedCredentials {
             volume: self.volume.signed().clone(),
@@ -72,6 +80,7 @@ impl Credentials {
             endpoints: self.endpoints.clone(),
             demands: self.demands.clone(),
             grant: self.grant.as_ref().map(|grant| grant.signed().clone()),
+            keys: self.keys.clone(),
         }
     }
 }
@@ -86,6 +95,7 @@ impl SignedCredentials {
             endpoints: self.endpoints,
             demands: self.demands,
             grant: self.grant.map(|grant| grant.verify(manager)).transpose()?,
+            keys: self.keys,
         })
     }
 }

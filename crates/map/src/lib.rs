@@ -13,6 +13,7 @@ mod catalog;
 mod certificate;
 mod credentials;
 mod deleted;
+mod encryption;
 mod group;
 mod heartbeat;
 mod ids;
@@ -21,12 +22,14 @@ mod pin;
 mod runs;
 mod sharing;
 mod volume;
+mod volume_format;
 
 pub use ancestry::{Ancestor, Ancestry};
 pub use catalog::{CatalogChange, CatalogRoot, Line};
 pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};
 pub use credentials::{Credentials, Demands, SignedCredentials};
 pub use deleted::DeletedVolumes;
+pub use encryption::{Keyring, WrappedKey, WrongKey};
 pub use group::{Former, Group, Seat};
 pub use heartbeat::{Admission, MemberCounters, MemberReport, Orders, ShareStatus, VolumeStatus};
 pub use ids::{
@@ -41,6 +44,7 @@ pub use stonework_base::{
     Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,
     Signed, Suspect, Verified,
 };
+pub use stonework_cipher::{Cipher, Grain, Key};
 pub use stonework_seal::{
     BLOCK_BYTES, Code, Digest, LogCode, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, Parts, Position, Rows,
     Shape,

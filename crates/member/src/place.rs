@@ -163,6 +163,7 @@ impl Place {
             endpoints: Vec::new(),
             demands: Demands::default(),
             grant: None,
+            keys: Vec::new(),
         };
 
         let peers = self.peers.get_or_init(|| {

@@ -12,6 +12,7 @@ mod space;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use stonework_map::{BLOCK_BYTES, Certified, Code, GroupId, Line, MAX_PART_ROWS, Mark, Shape};
@@ -27,6 +28,9 @@ use space::Space;
 
 /// Keeps a closer whose groups are all full from sending without pause.
 const MOVE_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// Makes a segment's blocks, and the same ones each time.
+pub type Prepare = Arc<dyn Fn() -> Vec<Bytes> + Send + Sync>;
 
 /// The blocks in a whole part of a new segment.
 pub fn part_blocks(code: Code) -> usize {
@@ -84,6 +88,17 @@ impl Segments {
         priority: Priority,
     ) -> impl Future<Output = Certified> + use<> {
         let blocks = data.iter().map(Bytes::len).sum::<usize>() / BLOCK_BYTES;
+        self.put_prepared(mark, blocks, Arc::new(move || data.clone()), priority)
+    }
+
+    /// The same as [`Self::put`], for so many blocks, which `prepare` makes on the thread that seals them.
+    pub fn put_prepared(
+        &self,
+        mark: Mark,
+        blocks: usize,
+        prepare: Prepare,
+        priority: Priority,
+    ) -> impl Future<Output = Certified> + use<> {
         let shape = Shape::new(self.session.volume().code, MAX_PART_ROWS, blocks);
         let shape = shape.expect("a segment has from 1 to MAX_SEGMENT_BLOCKS blocks");
 
@@ -99,7 +114,7 @@ impl Segments {
                     &space,
                     segment,
                     shape,
-                    data.clone(),
+                    prepare.clone(),
                     priority,
                 )
                 .await

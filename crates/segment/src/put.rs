@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use stonework_map::{
     Certificate, Certified, Group, Line, Misbehaviour, Parts, Position, SeatSignature, SegmentId,
@@ -13,6 +12,7 @@ use stonework_seal::{Column, SealedSegment};
 use stonework_task::{Session, first};
 use stonework_wire::{Body, Priority, Refusal, Reply};
 
+use crate::Prepare;
 use crate::peers::Peers;
 use crate::space::Space;
 
@@ -23,10 +23,10 @@ pub(crate) async fn put(
     space: &Space,
     segment: SegmentId,
     shape: Shape,
-    data: Vec<Bytes>,
+    prepare: Prepare,
     priority: Priority,
 ) -> Option<Certified> {
-    let seal = move || SealedSegment::new(&segment.name(), shape, &data);
+    let seal = move || SealedSegment::new(&segment.name(), shape, &prepare());
     let sealed = session.context().compute(seal).await;
     let mut put = Put {
         session,

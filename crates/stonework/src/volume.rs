@@ -161,6 +161,9 @@ pub struct PlacementArguments {
     grow_to: Option<Size>,
     #[command(flatten)]
     limits: limits::Arguments,
+    /// Let the servers store what guests write as it is. This cannot be changed later
+    #[arg(long)]
+    no_encryption: bool,
 }
 
 impl From<PlacementArguments> for Placement {
@@ -169,6 +172,7 @@ impl From<PlacementArguments> for Placement {
             near: arguments.near,
             grow_to_bytes: arguments.grow_to.map_or(0, |size| size.0),
             limits: arguments.limits.over(Limits::default()),
+            is_plain: arguments.no_encryption,
         }
     }
 }
@@ -247,6 +251,7 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                     "SIZE",
                     "CODE",
                     "BLOCK",
+                    "ENCRYPTED",
                     "USED",
                     "SNAPSHOTS",
                     "I/O",
@@ -619,7 +624,7 @@ fn mode(attachment: &AttachmentView) -> &'static str {
     }
 }
 
-fn row(volume: &VolumeView) -> [String; 8] {
+fn row(volume: &VolumeView) -> [String; 9] {
     let nodes: Vec<_> = volume
         .attachments
         .iter()
@@ -630,6 +635,7 @@ fn row(volume: &VolumeView) -> [String; 8] {
         Size(volume.size_bytes).to_string(),
         volume.code.to_string(),
         Size(volume.block_bytes.into()).to_string(),
+        if volume.encrypted { "yes" } else { "no" }.into(),
         usage::rounded(volume.usage.used_bytes),
         usage::rounded(volume.usage.snapshot_bytes),
         usage::describe_io(volume.io_per_second),
@@ -646,6 +652,7 @@ fn show(volume: &VolumeView) {
     if let Some(parent) = clones::describe_parent(volume) {
         say!("{parent}");
     }
+    say!("{}encrypted", if volume.encrypted { "" } else { "not " });
     say!("{}", limits::describe(volume));
     if !volume.name.contains('@') {
         say!("{}", usage::describe(volume));

@@ -12,7 +12,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use stonework_lab_harness::{Fixture, eventually};
+use stonework_lab_harness::{Fixture, count_in, eventually};
 use stonework_nbd::Probe;
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_stonework");
@@ -255,6 +255,11 @@ fn a_wrong_or_interrupted_copy_never_gets_the_name_and_the_next_run_finishes() {
     assert_outcomes(&upgrade(&old, &new, ""), &[("a", "copied")]);
     assert_eq!(new.names(), ["a"]);
     assert!(new.holds("a", 3));
+
+    // No copy, finished or not, has reached a server in the clear.
+    let is_stored =
+        |cluster: &Cluster, byte| count_in(&cluster.0.path("cluster"), &[byte; 256]) > 0;
+    assert!(is_stored(&old, 3) && !is_stored(&new, 1) && !is_stored(&new, 3));
     assert_eq!(fs::read_dir(new.0.path("work")).unwrap().count(), 1);
 }
 

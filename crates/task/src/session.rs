@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 use stonework_map::{
-    Credentials, Declined, Group, Misbehaviour, Petition, ServerId, Signed, Verified, Volume,
-    VolumeId,
+    Cipher, Credentials, Declined, Group, Keyring, Misbehaviour, Petition, ServerId, Signed,
+    Verified, Volume, VolumeId, WrongKey,
 };
 use stonework_wire::{Priority, Shown};
 
@@ -15,6 +15,8 @@ use crate::{Context, Round, Signal};
 struct State {
     context: Context,
     credentials: RefCell<Rc<Credentials>>,
+    /// From the first credentials. A server's session has no keys, and needs none.
+    keyring: Result<Keyring, WrongKey>,
     /// The revision with which the manager gave the grant and the demands. A server may have shown a later
     /// record since, which says nothing about those.
     answered_revision: Cell<u64>,
@@ -39,6 +41,7 @@ impl Session {
         context.0.endpoints.borrow_mut().learn_all(&credentials);
         Self(Rc::new(State {
             context: context.clone(),
+            keyring: credentials.keyring(),
             answered_revision: credentials.volume.revision.into(),
             newest: credentials.volume.clone().into(),
             credentials: Rc::new(credentials).into(),
@@ -62,6 +65,21 @@ impl Session {
     /// The volume's record in the newest credentials.
     pub fn volume(&self) -> Verified<Volume> {
         self.0.credentials.borrow().volume.clone()
+    }
+
+    /// The cipher of the entries and segments of this volume, or of one of its ancestors.
+    ///
+    /// # Panics
+    ///
+    /// If the first credentials lacked a key. Whoever opens a volume [checks](Credentials::keyring) that.
+    pub fn cipher(&self, volume: VolumeId) -> &Cipher {
+        let keyring = self.0.keyring.as_ref();
+        (keyring.expect("a volume is opened only with its keys")).cipher(volume)
+    }
+
+    /// The [cipher](Self::cipher) of all that is written in this session.
+    pub fn own_cipher(&self) -> &Cipher {
+        self.cipher(self.0.credentials.borrow().volume.id)
     }
 
     /// The newest record that is known, which a server's refusal may have brought ahead of the
@@ -107,6 +125,7 @@ impl Session {
             volume,
             groups,
             grant: answer.grant.or(kept_grant),
+            keys: own.keys.clone(),
             ..answer
         };
 

@@ -237,7 +237,8 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
             }
             applied += 1;
             unapplied.remove(name);
-            layer.extents.extend(entry.extents(applied));
+            let cipher = committer.session().own_cipher();
+            layer.extents.extend(entry.extents(applied, cipher));
             (segments.iter()).for_each(|placed| layer.add_segment(&placed.segment));
         }
     }

@@ -1,7 +1,7 @@
 //! The payload of a log's entry.
 //!
 //! A payload is a [`History`] and a [`Body`] in Borsh. A data entry then has the blocks of its runs,
-//! laid end to end. A notice lists, for each segment, the runs that the segment's blocks are, in order.
+//! encrypted and laid end to end. A notice lists, for each segment, the runs that the segment's blocks are, in order.
 //! So no two of the volume's blocks can share one of a segment.
 
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::rc::Rc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stonework_log::EntryKind;
-use stonework_map::{BLOCK_BYTES, Certified, Code, Parts};
+use stonework_map::{BLOCK_BYTES, Certified, Cipher, Code, Grain, Parts};
 
 use crate::extents::{Extent, Place};
 
@@ -136,7 +136,7 @@ impl Payload {
     }
 
     /// What the entry with this number does to the volume, in order.
-    pub(crate) fn extents(&self, number: u64) -> Vec<Extent> {
+    pub(crate) fn extents(&self, number: u64, cipher: &Cipher) -> Vec<Extent> {
         let extent = |run: &Range<u64>, place| Extent {
             blocks: run.clone(),
             number,
@@ -145,10 +145,12 @@ impl Payload {
         match &self.body {
             Body::Data(runs) => {
                 let mut data = self.data.clone();
-                let mut take = |blocks: u64| data.split_to(blocks as usize * BLOCK_BYTES);
-                runs.iter()
-                    .map(|run| extent(run, Place::Memory(take(run.end - run.start))))
-                    .collect()
+                let mut decryptor = cipher.decryptor(Grain::Block);
+                let take = |run: &Range<u64>| {
+                    let stored = data.split_to((run.end - run.start) as usize * BLOCK_BYTES);
+                    extent(run, Place::Memory(decryptor.apply(run.start, stored)))
+                };
+                runs.iter().map(take).collect()
             }
             Body::Trim(runs) => runs.iter().map(|run| extent(run, Place::Zeros)).collect(),
             Body::Write(all) | Body::Pack(all) => {
@@ -162,7 +164,7 @@ impl Payload {
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use stonework_map::{Certificate, Epoch, Line, SeatSignature, Shape};
+    use stonework_map::{Certificate, Epoch, Key, Line, SeatSignature, Shape};
 
     use super::*;
 
@@ -230,6 +232,7 @@ mod tests {
     #[test]
     fn whatever_parses_stays_within_the_volume_and_its_segments() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let cipher = Cipher::Xts(Key::from_bytes([1; 32]));
         for payload in payloads() {
             assert!(Payload::parse(&payload.clone().into(), VOLUME_BLOCKS).is_some());
             assert_eq!(
@@ -248,7 +251,7 @@ mod tests {
                 }
 
                 let parsed = Payload::parse(&bytes.into(), VOLUME_BLOCKS);
-                for extent in parsed.iter().flat_map(|parsed| parsed.extents(1)) {
+                for extent in parsed.iter().flat_map(|parsed| parsed.extents(1, &cipher)) {
                     assert!(!extent.blocks.is_empty() && extent.blocks.end <= VOLUME_BLOCKS);
                     let blocks = extent.len() as usize;
                     match extent.place {

@@ -1,10 +1,11 @@
-//! Putting blocks from memory into segments.
+//! Putting blocks from memory into segments, encrypted.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use stonework_map::{MAX_SEGMENT_BLOCKS, Mark};
+use stonework_map::{Cipher, Grain, MAX_SEGMENT_BLOCKS, Mark};
 use stonework_segment::{Segments, part_blocks};
 use stonework_wire::Priority;
 
@@ -15,7 +16,8 @@ use crate::extents::Extent;
 #[derive(Default)]
 struct Filling {
     runs: Vec<Range<u64>>,
-    data: Vec<Bytes>,
+    /// Each piece, with the address of its first block.
+    data: Vec<(u64, Bytes)>,
     room: u64,
 }
 
@@ -66,7 +68,7 @@ impl Layout {
                     Some(run) if run.end == next => run.end = piece.blocks.end,
                     _ => filling.runs.push(piece.blocks.clone()),
                 }
-                filling.data.push(piece.data().clone());
+                filling.data.push((next, piece.data().clone()));
                 filling.room -= piece.len();
                 next = piece.blocks.end;
             }
@@ -90,11 +92,21 @@ impl Layout {
         priority: Priority,
     ) -> impl Future<Output = Vec<Placed>> + use<> {
         join_all(self.0.into_iter().map(|Filling { runs, data, .. }| {
-            let segment = segments.put(mark, data, priority);
+            let blocks = runs.iter().map(|run| run.end - run.start).sum::<u64>() as usize;
+            let cipher = segments.session().own_cipher().clone();
+            let encrypt = move || encrypt_blocks(&cipher, data.iter().cloned());
+            let segment = segments.put_prepared(mark, blocks, Arc::new(encrypt), priority);
             async {
                 let segment = segment.await;
                 Placed { segment, runs }
             }
         }))
     }
+}
+
+/// What servers get for these runs of a guest's blocks, each of which has the address of its first block.
+pub fn encrypt_blocks(cipher: &Cipher, runs: impl Iterator<Item = (u64, Bytes)>) -> Vec<Bytes> {
+    let mut encryptor = cipher.encryptor(Grain::Block);
+    runs.map(|(address, run)| encryptor.apply(address, run))
+        .collect()
 }

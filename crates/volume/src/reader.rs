@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use stonework_index::Found;
-use stonework_map::{BLOCK_BYTES, Line, PinId};
+use stonework_map::{BLOCK_BYTES, Grain, Line, PinId};
 use stonework_task::{Signal, Unavailable};
 use stonework_wire::Priority;
 
@@ -28,10 +28,11 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The most extents that one look at the buffer takes, which bounds the work of a block status.
 const MAX_EXTENTS: usize = 8192;
 
-/// A block of a segment, and its place among the items of a read.
+/// A block of a segment, its address in the volume, and its place among the items of a read.
 struct Wanted {
     line: Rc<Line>,
     block: u16,
+    address: u64,
     item: usize,
 }
 
@@ -263,7 +264,7 @@ async fn load(
     }
 }
 
-/// Asks each segment once for all its blocks.
+/// Asks each segment once for all its blocks, and decrypts them.
 async fn fetch(
     committer: &Committer,
     wanted: &mut [Wanted],
@@ -283,10 +284,12 @@ async fn fetch(
     let mut rounds = 1;
     for (same, read) in by_segment.zip(try_join_all(reads).await?) {
         rounds = rounds.max(read.rounds);
+        let cipher = committer.session().cipher(same[0].line.segment.volume);
+        let mut decryptor = cipher.decryptor(Grain::Block);
         for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
-            aliases
-                .iter()
-                .for_each(|one| items[one.item] = data.clone());
+            for one in aliases {
+                items[one.item] = decryptor.apply(one.address, data.clone());
+            }
         }
     }
     Ok(rounds)
@@ -332,9 +335,14 @@ fn lay_out(
             items.extend(starts.map(|start| zeros((bytes - start).min(MAX_ZEROS_BYTES))));
         }
         Place::Stored { line, first } => {
-            for block in first..first + blocks as u16 {
+            for (address, block) in extent.blocks.zip(first..first + blocks as u16) {
                 let (line, item) = (line.clone(), items.len());
-                wanted.push(Wanted { line, block, item });
+                wanted.push(Wanted {
+                    line,
+                    block,
+                    address,
+                    item,
+                });
                 items.push(Bytes::new());
             }
         }

@@ -25,7 +25,7 @@ use crate::buffer::Buffer;
 use crate::entry::{Body, History, Payload, Placed};
 use crate::extents::{Extent, Extents};
 use crate::log_book::{Kind, LogBook};
-use crate::pack::Layout;
+use crate::pack::{Layout, encrypt_blocks};
 use crate::ticket::Ticket;
 
 /// What has been begun for one commit to cover.
@@ -324,10 +324,13 @@ impl Writer {
             ..change.history
         };
         let head = Payload::head(history, body);
-        let mut payload = vec![&head[..]];
+        let mut blocks = Vec::new();
         if change.kind == Kind::Data {
-            payload.extend(change.extents.iter().map(|extent| &extent.data()[..]));
+            let runs = (change.extents.iter()).map(|it| (it.blocks.start, it.data().clone()));
+            blocks = encrypt_blocks(self.segments.session().own_cipher(), runs);
         }
+        let mut payload = vec![&head[..]];
+        payload.extend(blocks.iter().map(|run| &run[..]));
 
         let is_late = change.kind == Kind::Pack && mutant!(late_pack_number);
         mutant!(late_write_number => let is_late = change.kind == Kind::Write);

@@ -217,6 +217,7 @@ impl Arguments {
             is_deleted: false,
             grants: Default::default(),
             name: format!("volume-{}", last.volume.0),
+            keys: Vec::new(),
         }
     }
 }

@@ -13,6 +13,7 @@
 
 mod checker;
 mod crashes;
+mod files;
 mod fixture;
 mod generator;
 pub mod nbd;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 pub use checker::{Checker, Tolerance};
 pub use crashes::output_without_panics;
+pub use files::{count_in, files_under};
 pub use fixture::{Fixture, eventually, merge_settings};
 pub use generator::report::{Latency, Measurement, cpu_seconds};
 pub use generator::worker::{Pace, Step, Until};

@@ -143,6 +143,14 @@ impl LyingHost {
         self.petition(Petition::Open { incarnation, after }).await;
     }
 
+    /// What servers must have at this address, for readers to see these bytes.
+    pub fn encrypt(&self, grain: Grain, address: u64, data: &[u8]) -> Vec<u8> {
+        let mut encryptor = self.session.own_cipher().encryptor(grain);
+        encryptor
+            .apply(address, Bytes::copy_from_slice(data))
+            .into()
+    }
+
     /// The mark with this number, in the liar's generation.
     pub fn mark(&self, number: u64) -> Mark {
         let generation = self.volume().generation;
@@ -160,11 +168,19 @@ impl LyingHost {
         }
     }
 
-    /// Stores one block of this byte, under this number.
+    /// An entry that fills one block with this byte.
+    pub fn write_of(&self, number: u64, block: u64, byte: u8) -> FalseEntry {
+        let run = block..block + 1;
+        let mut entry = FalseEntry::new(number, &stonework_volume::Body::Data(vec![run]));
+        (entry.payload).extend(self.encrypt(Grain::Block, block, &[byte; BLOCK_BYTES]));
+        entry
+    }
+
+    /// Stores one block under this number. As the volume's first, it is full of this byte.
     pub async fn store(&self, number: u64, byte: u8, spread: &Spread) -> Certified {
         self.put(
             self.segment(self.mark(number)),
-            vec![byte; BLOCK_BYTES],
+            self.encrypt(Grain::Block, 0, &[byte; BLOCK_BYTES]),
             spread,
         )
         .await

@@ -14,7 +14,7 @@ mod volumes;
 use std::io;
 use std::time::{Duration, Instant};
 
-use stonework_map::{BadRecord, Declined, NodeKey, PublicKey};
+use stonework_map::{BadRecord, Declined, NodeKey, PublicKey, WrongKey};
 use stonework_net::{self as net, Connection};
 
 use crate::handshakes::Handshakes;
@@ -46,6 +46,9 @@ pub enum Error {
     /// A record in the response failed its check.
     #[error("cannot believe the manager: {0}")]
     Record(#[from] BadRecord),
+    /// The response lacks a key that the volume's record calls for.
+    #[error("cannot believe the manager: {0}")]
+    Key(#[from] WrongKey),
 }
 
 impl Error {
@@ -63,7 +66,7 @@ impl Error {
         match self {
             Self::Refused(refusal) => refusal.kind.code(),
             Self::Unreachable { .. } => "unreachable",
-            Self::Message(_) | Self::Record(_) => "failed",
+            Self::Message(_) | Self::Record(_) | Self::Key(_) => "failed",
         }
     }
 

@@ -125,10 +125,23 @@ impl ManagerClient {
     /// is a petition.
     pub fn find(&mut self, volume: &str) -> Result<FoundAttachment, Error> {
         let volume = volume.into();
-        let found = reply!(self.node(NodeRequest::Find { volume }), Attachment)?;
+        self.find_with_keys(NodeRequest::Find { volume })
+    }
+
+    /// The same as [`Self::find`], for an attachment of this node's list.
+    pub fn find_by_id(&mut self, listed: &Attachment) -> Result<FoundAttachment, Error> {
+        let (attachment, volume) = (listed.id, listed.volume);
+        self.find_with_keys(NodeRequest::FindById { attachment, volume })
+    }
+
+    fn find_with_keys(&mut self, request: NodeRequest) -> Result<FoundAttachment, Error> {
+        let reply = self.call(&Request::Node(request), message::PETITION_WAIT);
+        let found = reply!(reply, Attachment)?;
+        let credentials = found.credentials.verify(&self.manager.key)?;
+        credentials.keyring()?;
         Ok(FoundAttachment {
             attachment: found.attachment,
-            credentials: found.credentials.verify(&self.manager.key)?,
+            credentials,
         })
     }
 

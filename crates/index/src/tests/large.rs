@@ -87,6 +87,10 @@ impl NodeStore for Members<'_> {
 }
 
 impl Backend for Servers {
+    fn cipher(&self, _: VolumeId) -> &Cipher {
+        &Cipher::Plain
+    }
+
     fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified> {
         let bytes: usize = data.iter().map(Bytes::len).sum();
         let stored = self.new_segment(mark, bytes / BLOCK_BYTES);

@@ -413,6 +413,7 @@ pub fn credentials(volume: &Volume) -> Credentials {
         endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
+        keys: Vec::new(),
     }
 }
 
@@ -456,6 +457,7 @@ pub fn first_record(setup: Setup) -> Volume {
         is_deleted: false,
         grants: Default::default(),
         name: "v".into(),
+        keys: Vec::new(),
     }
 }
 

@@ -194,6 +194,10 @@ impl Servers {
 }
 
 impl Backend for Servers {
+    fn cipher(&self, _: VolumeId) -> &Cipher {
+        &Cipher::Plain
+    }
+
     fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified> {
         // The cleaner's copies come block by block, and pages as one item.
         let index_blocks = if data.len() == 1 {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use stonework_control::message::{NodeRequest, PETITION_WAIT, Reply, Response};
+use stonework_control::message::{NodeRequest, PETITION_WAIT, Reply, Request, Response};
 use stonework_control::{AttachmentId, Refusal, RefusalKind, Serving, SignedAttachment};
 use stonework_map::{GoodSignatures, Petition, PublicKey, VolumeId};
 
 use super::{Awaited, Held, Manager};
 use crate::audit::act_as;
 use crate::claims::{self};
+use crate::key_release::KeysAwait;
 use crate::long_polls::Link;
 use crate::records::{Sender, Ticket};
 use crate::registry::log_members;
@@ -19,6 +20,9 @@ const MAX_WATCH_WAIT: Duration = Duration::from_secs(60);
 /// How long a petition is held whose record cannot be stored for now. Each takes one of its host's few
 /// threads for calls, for which the host's other volumes would wait.
 const STALLED_PETITION_WAIT: Duration = Duration::from_millis(50);
+
+/// How often the manager looks whether a held opening may have its keys.
+const KEYS_WAIT: Duration = Duration::from_millis(50);
 
 impl Manager {
     pub(super) fn hold_for_record(
@@ -36,7 +40,9 @@ impl Manager {
             Held::Record(volume, awaited)
         };
         let wait = match held {
-            Held::Record(_, Awaited::Petition { .. }) if self.lacks_servers(volume) => {
+            Held::Record(_, Awaited::Petition { .. } | Awaited::Find { .. })
+                if self.lacks_servers(volume) =>
+            {
                 STALLED_PETITION_WAIT
             }
             _ => PETITION_WAIT,
@@ -81,12 +87,55 @@ impl Manager {
             }
             Awaited::Find { key, attachment } => {
                 self.check_attached(attachment, volume, &key)?;
+                // The revocation may have come to light while the request was held.
+                self.registry.check_registered(&key)?;
+                self.registry.check_relearned(volume)?;
+                if let Some(awaited) = self.keys_await(volume) {
+                    return Err(awaited.into());
+                }
+                let credentials = self.registry.credentials_of(attachment);
                 Ok(Reply::Attachment(Box::new(SignedAttachment {
                     attachment: attachments::describe(&self.registry, attachment),
-                    credentials: self.registry.credentials_of(attachment).signed(),
+                    credentials: self.registry.with_keys(credentials).signed(),
                 })))
             }
         }
+    }
+
+    fn keys_await(&self, volume: VolumeId) -> Option<KeysAwait> {
+        KeysAwait::of(volume, &self.registry, &self.liveness, &self.recovery)
+    }
+
+    /// Answers a host that is about to open a volume. Just after a start, the keys wait for servers that are
+    /// usually on their way.
+    fn find(
+        &mut self,
+        link: Link,
+        key: PublicKey,
+        attachment: AttachmentId,
+        volume: VolumeId,
+    ) -> Result<Option<Reply>, Refusal> {
+        self.check_attached(attachment, volume, &key)?;
+        let (awaited, keys_await) = (Awaited::Find { key, attachment }, self.keys_await(volume));
+        if keys_await.is_some() && self.liveness.is_in_grace_period() {
+            self.records.wake(volume);
+            let again = Request::Node(NodeRequest::FindById { attachment, volume });
+            let until = self.liveness.now() + KEYS_WAIT;
+            self.polls.hold(link, until, Held::Early(key, again));
+            return Ok(None);
+        }
+
+        // A ticket has the log checked. An opening that followed the present generation would come to nothing.
+        if keys_await == Some(KeysAwait::Log) || self.registry.volumes[&volume].needs_fence {
+            self.hold_for_record(
+                volume,
+                Ticket::to_wait(Sender::Link(link), key),
+                link,
+                awaited,
+            );
+            return Ok(None);
+        }
+        self.respond_after_record(link, volume, awaited).map(Some)
     }
 
     fn check_attached(
@@ -123,7 +172,10 @@ impl Manager {
         let (volume, petition, awaited) = match request {
             NodeRequest::Find { volume } => {
                 let (attachment, volume) = attachments::find(&self.registry, &node, &volume)?;
-                (volume, None, Awaited::Find { key, attachment })
+                return self.find(link, key, attachment, volume);
+            }
+            NodeRequest::FindById { attachment, volume } => {
+                return self.find(link, key, attachment, volume);
             }
             NodeRequest::Petition {
                 attachment,

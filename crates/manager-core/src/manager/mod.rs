@@ -180,6 +180,11 @@ impl Manager {
         &self.registry
     }
 
+    /// Gives the random bytes from which the keys of new volumes are drawn.
+    pub fn set_entropy(&mut self, entropy: [u8; 32]) {
+        self.registry.set_entropy(entropy);
+    }
+
     /// Says how long ago 1970 was. Only tokens, terms and maintenance depend on it.
     pub fn set_wall_clock(&mut self, wall_clock: Duration) {
         self.wall_clock = wall_clock;

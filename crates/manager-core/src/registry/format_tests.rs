@@ -284,6 +284,7 @@ fn volume() -> Volume {
             epoch: 22,
             fenced: vec![AttachmentId(23)],
         },
+        keys: Vec::new(),
     }
 }
 

@@ -29,6 +29,7 @@ mod snapshots;
 mod state;
 mod tenancy;
 mod terms;
+mod volume_keys;
 mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -110,6 +111,8 @@ pub struct Registry {
     strays: BTreeMap<VolumeId, Verified<Volume>>,
     /// The volumes whose growth a recovery has found, and which may have been waiting for more groups.
     grown: BTreeSet<VolumeId>,
+    /// See [`Self::set_entropy`].
+    entropy: [u8; 32],
 }
 
 /// There is no `DerefMut`, so the tables can be read from outside and cannot be changed.
@@ -161,6 +164,7 @@ impl Registry {
                 .map(|key| key.request)
                 .collect(),
             wanted_cleanings: BTreeSet::new(),
+            entropy: [0; 32],
             heir_counts: BTreeMap::new(),
             agreeing_servers: BTreeSet::new(),
             strays: BTreeMap::new(),

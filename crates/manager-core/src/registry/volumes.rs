@@ -91,6 +91,7 @@ impl Registry {
                 mode: self.stewards_mode(id),
             },
             grant: None,
+            keys: Vec::new(),
         }
     }
 

@@ -38,6 +38,7 @@ pub(crate) fn create(
         let origin = entry.record.ancestry.ancestors.last();
         let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
             && entry.limits == placement.limits
+            && entry.record.is_encrypted() != placement.is_plain
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
@@ -71,17 +72,19 @@ pub(crate) fn create(
         block_bytes: parent.block_bytes,
         code: parent.code,
     };
+    let is_plain = placement.is_plain;
     let (id, shares) = volumes::place(registry, liveness, planner, &spec, placement)?;
+    let key = registry.new_volume_key(id, is_plain);
 
     let placer = LogPlacer {
         registry,
         liveness,
         quotas,
     };
-    let first = next::clone_of(&parent, &pin, (id, spec.name), shares, |it| {
+    let first = next::clone_of(&parent, &pin, (id, spec.name, key), shares, |it| {
         placer.idle_plan(it)
     });
-    audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, "cloned a snapshot");
+    audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, encrypted = !is_plain, "cloned a snapshot");
     registry.create_volume(name, Volume { limits, ..first });
     Ok(id)
 }

@@ -51,10 +51,11 @@ pub(crate) fn create(
         let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
             && (entry.record.block_bytes, entry.record.code) == (block_bytes, code)
             && entry.record.ancestry.ancestors.is_empty()
+            && entry.record.is_encrypted() != placement.is_plain
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
-    let limits = placement.limits;
+    let (limits, is_plain) = (placement.limits, placement.is_plain);
     let (id, shares) = place(registry, liveness, planner, &spec, placement)?;
 
     let generation = Generation(1);
@@ -87,6 +88,7 @@ pub(crate) fn create(
         is_deleted: false,
         grants: Default::default(),
         name: name.clone(),
+        keys: Vec::from_iter(registry.new_volume_key(id, is_plain)),
     };
     volume.log = LogPlacer {
         registry,
@@ -97,7 +99,7 @@ pub(crate) fn create(
     .into_log(1);
     registry.create_volume(name.clone(), volume);
     audit!(
-        INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code,
+        INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code, encrypted = !is_plain,
         "created a volume"
     );
     Ok(id)

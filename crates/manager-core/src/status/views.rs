@@ -82,6 +82,7 @@ impl Views<'_> {
             fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
             limits: entry.limits,
             parent: clones::parent_of(self.registry, id, pin.map_or(&volume.view, |it| &it.view)),
+            encrypted: volume.is_encrypted(),
             groups: volume.shares.iter().map(|share| share.group).collect(),
             attachments: Vec::from_iter(attached.map(|(id, entry)| self.attachment(id, entry))),
             usage: usage_of(volume),

@@ -84,7 +84,7 @@ fn a_detached_volume_is_read_after_a_power_cut_that_two_servers_do_not_survive()
 /// Such a release may have signed the next record when only those two and a liar had stored it.
 #[test]
 fn a_log_of_an_earlier_release_is_checked_once_by_a_whole_quorum() {
-    let mut world = World::with_volume(6);
+    let mut world = crate::encryption::with_plain_volume();
     world.detach("v");
     world.wait_ok();
     (0..2).for_each(|index| world.kill(index));

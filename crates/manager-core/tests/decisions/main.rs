@@ -9,6 +9,7 @@ mod claims;
 mod clones;
 mod doubts;
 mod empty_logs;
+mod encryption;
 mod extremes;
 mod failed_changes;
 mod faults;

@@ -167,9 +167,15 @@ fn sharers_writes_wait_for_a_paused_holders_spare_space_unless_they_are_withdraw
 }
 
 /// A sharer's write is given up while it waits, and a survivor writes there before that wait ends.
-/// The bytes decide who wins if both take the same timestamp.
+/// What a dead sharer and a survivor write. A hash decides who wins if both take the same timestamp, so each
+/// pair comes in both orders.
+const RIVAL_BYTES: [(u8, u8); 4] = [(2, 9), (9, 2), (3, 8), (8, 3)];
+
 fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
-    for (byte, is_cut_off) in (2..6).flat_map(|byte| [(byte, true), (byte, false)]) {
+    for ((byte, survivor), is_cut_off) in RIVAL_BYTES
+        .into_iter()
+        .flat_map(|it| [(it, true), (it, false)])
+    {
         let mut world = with_shared_volume(64 * MIB);
         change(&mut world, 0..1, 1).unwrap();
         world.hosts[A].is_cut_off = is_cut_off;
@@ -187,7 +193,7 @@ fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
         give_up(&progress);
         world.run(5 * SECOND);
 
-        let survivors = world.request(B, "v", request(0..1, 9));
+        let survivors = world.request(B, "v", request(0..1, survivor));
         assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
         world.hosts[A].is_cut_off = false;
         world.hosts[A].latency = Duration::ZERO;
@@ -197,7 +203,7 @@ fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
         }
         world.wait_for(dead).ok();
         world.run(5 * SECOND);
-        check(&mut world, B, "v", &[9]);
+        check(&mut world, B, "v", &[survivor]);
     }
 }
 
@@ -240,7 +246,7 @@ fn stall_an_entry(world: &mut World, byte: u8) -> (Task<Result<Reply, Error>>, P
 
 /// A suspended write's entry arrives after a survivor has written there.
 fn outrun_an_entry(is_cut_off: bool) {
-    for byte in 2..6 {
+    for (byte, survivor) in RIVAL_BYTES {
         let mut world = with_shared_volume(64 * MIB);
         change(&mut world, 0..1, 1).unwrap();
         world.hosts[A].latency = SECOND / 10;
@@ -253,10 +259,10 @@ fn outrun_an_entry(is_cut_off: bool) {
         progress.set_suspended(true);
         world.run(3 * SECOND);
 
-        let survivors = world.request(B, "v", request(0..1, 9));
+        let survivors = world.request(B, "v", request(0..1, survivor));
         assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
         world.run(10 * SECOND);
-        check(&mut world, B, "v", &[9]);
+        check(&mut world, B, "v", &[survivor]);
     }
 }
 
@@ -297,18 +303,18 @@ fn a_live_sharers_halted_entry_is_stored_without_the_manager() {
 #[test]
 #[should_panic(expected = "Wrong: v differs")]
 fn an_abandoned_entry_does_not_land_on_a_survivors_write_without_the_manager() {
-    for byte in 2..6 {
+    for (byte, survivor) in RIVAL_BYTES {
         let mut world = with_shared_volume(64 * MIB);
         let (dead, progress) = stall_an_entry(&mut world, byte);
         world.hosts[A].is_cut_off = true;
         progress.abandon();
         world.run(5 * SECOND);
-        let survivors = world.request(B, "v", request(0..1, 9));
+        let survivors = world.request(B, "v", request(0..1, survivor));
         assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
 
         world.hosts[A].latency = Duration::ZERO;
         world.wait_for(dead).ok();
-        check(&mut world, B, "v", &[9]);
+        check(&mut world, B, "v", &[survivor]);
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use stonework_control::message::{AdminRequest, Reply, Request};
-use stonework_control::{Allowance, ApiSecret, BearerRequest, RefusalKind, Scope, TenancyRequest};
+use stonework_control::{
+    Allowance, ApiSecret, BearerRequest, Placement, RefusalKind, Scope, TenancyRequest, VolumeSpec,
+};
 use stonework_map::Access;
 
 use crate::world::*;
@@ -83,6 +85,37 @@ fn a_request_that_no_rule_lists_is_closed_to_limited_tokens() {
     }
     let smuggled = world.call(&host, borne(&tenant, show()));
     assert_refused(smuggled, RefusalKind::Unauthorized);
+}
+
+#[test]
+fn only_an_admin_turns_encryption_off() {
+    let (mut world, tenant) = world_with_tenant();
+    let admin = issue(&mut world, 2, Scope::Admin);
+    world.snap("t:v@1");
+    let placement = Placement {
+        is_plain: true,
+        ..Placement::default()
+    };
+    let spec = VolumeSpec {
+        name: "t:new".into(),
+        size_bytes: MIB,
+        block_bytes: 4096,
+        code: Default::default(),
+    };
+    let clone = AdminRequest::CloneVolume {
+        volume: "t:v".into(),
+        snapshot: "1".into(),
+        name: "t:clone".into(),
+        placement: placement.clone(),
+    };
+
+    allow(&mut world, Allowance::new(100 * MIB));
+    for request in [AdminRequest::PlaceVolume(spec, placement), clone] {
+        let answer = ask(&mut world, &tenant, request.clone());
+        assert_refused(answer, RefusalKind::Forbidden);
+        let answer = ask(&mut world, &admin, request);
+        assert!(matches!(answer, Ok(Reply::Volume(it)) if !it.encrypted));
+    }
 }
 
 #[test]

@@ -581,6 +581,7 @@ fn credentials(volume: &Volume, group: &Group) -> Credentials {
         endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
+        keys: Vec::new(),
     }
 }
 
@@ -623,5 +624,6 @@ fn first_record(code: Code) -> Volume {
         is_deleted: false,
         grants: Default::default(),
         name: "v".into(),
+        keys: Vec::new(),
     }
 }

@@ -77,6 +77,7 @@ fn credentials(volume: &Volume, groups: &[Group]) -> Credentials {
         endpoints: Vec::new(),
         demands: Demands::default(),
         grant: None,
+        keys: Vec::new(),
     };
     signed.verify(&manager().public()).unwrap()
 }
@@ -151,6 +152,7 @@ impl Cluster {
             is_deleted: false,
             grants: Default::default(),
             name: "v".into(),
+            keys: Vec::new(),
         };
 
         let driver = Driver::new(manager().public(), [1; 32]);

@@ -221,6 +221,7 @@ impl Rig {
             is_deleted: false,
             grants: Default::default(),
             name: "v".into(),
+            keys: Vec::new(),
         };
         Shown {
             volume: Signed::new(volume, &manager_key()),

@@ -5,21 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rand::seq::IndexedRandom;
+use stonework_lab_harness::files_under;
 
 use crate::harness::{Load, MIB, Region, Run, TestCluster, tool};
 use crate::healing::check_that_every_server_is_whole;
 
 const PAGE_BYTES: usize = 4096;
-
-fn files_under(path: &Path) -> Vec<PathBuf> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries
-            .flatten()
-            .flat_map(|entry| files_under(&entry.path()))
-            .collect(),
-        Err(_) => vec![path.into()],
-    }
-}
 
 /// One file, and the offsets of those of its pages that hold anything.
 struct Victim {

@@ -11,8 +11,9 @@ use futures::{StreamExt, stream};
 use stonework_index::Stamp;
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{EntryKind, Tops};
-use stonework_map::{BLOCK_BYTES, SECTOR_BYTES, Volume};
+use stonework_map::{BLOCK_BYTES, Grain, SECTOR_BYTES, Volume};
 use stonework_mutant::mutant;
+use stonework_task::Session;
 use stonework_wire::Sectors;
 
 use crate::buffer::Layer;
@@ -54,8 +55,10 @@ pub struct Overlay {
 }
 
 impl Overlay {
-    /// The entries ascend, and each has its payload.
-    pub fn new(entries: impl IntoIterator<Item = (Sectors, Bytes)>) -> Self {
+    /// The entries ascend, and each has its payload as the log has it.
+    pub fn new(session: &Session, entries: impl IntoIterator<Item = (Sectors, Bytes)>) -> Self {
+        let mut decryptor = session.own_cipher().decryptor(Grain::Sector);
+        let entries = (entries.into_iter()).map(|(at, data)| (at, decryptor.apply(at.start, data)));
         let (entries, mut tops) = (Vec::from_iter(entries), Tops::default());
         for (index, (sectors, _)) in entries.iter().enumerate() {
             tops.raise(sectors.range(), index);
@@ -95,10 +98,13 @@ impl Overlay {
 /// What the entries that count in a fenced shared log do to the volume, and the stamps of their sectors.
 pub async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Vec<(Range<u64>, Stamp)>) {
     let (recovered, _) = stonework_log::recover(committer.session(), volume).await;
-    let overlay = Overlay::new(recovered.iter().map(|entry| match entry.kind {
-        EntryKind::Shared(sectors) => (sectors, entry.payload.clone()),
-        _ => unreachable!("a shared log's entries are checked as such"),
-    }));
+    let overlay = Overlay::new(
+        committer.session(),
+        recovered.iter().map(|entry| match entry.kind {
+            EntryKind::Shared(sectors) => (sectors, entry.payload.clone()),
+            _ => unreachable!("a shared log's entries are checked as such"),
+        }),
+    );
 
     let (all, mut layer, mut partial) = (0..volume.blocks(), Layer::default(), BTreeSet::new());
     let mut change = |blocks, place| {

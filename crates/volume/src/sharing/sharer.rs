@@ -14,7 +14,7 @@ use futures::lock::Mutex;
 use stonework_index::Stamp;
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{Lookout, SharedLog};
-use stonework_map::{BLOCK_BYTES, Declined, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_map::{BLOCK_BYTES, Declined, Grain, Mode, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
@@ -347,6 +347,8 @@ impl Sharer {
                 is_trim: piece.data.is_none(),
             };
             let data = piece.data.clone().unwrap_or_default();
+            let cipher = self.session().own_cipher();
+            let data = cipher.encryptor(Grain::Sector).apply(sectors.start, data);
             let send = || log.append((&self.key, grant.signed()), time, sectors, &data);
             let stored = self.store(log, send, progress).map(|()| true);
             match first(stored, self.closed(log).map(|()| false)).await {
@@ -532,7 +534,7 @@ impl Sharer {
         };
         // The commit's servers may be silent, and must then hold up only reads that have entries in hand.
         let _room = (!is_unchanged).then_some(reading.room);
-        let overlay = Overlay::new(reading.runs);
+        let overlay = Overlay::new(self.session(), reading.runs);
         let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
         let (mut contents, mut rounds) = (Vec::new(), reading.rounds);
 

@@ -6,7 +6,9 @@ use std::ops::{Deref, DerefMut, Range};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use stonework_log::replica::{self, TagKey};
-use stonework_map::{Credentials, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId};
+use stonework_map::{
+    Credentials, Grain, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId,
+};
 use stonework_seal::EntrySeal;
 use stonework_wire::{
     Ask, Body, EntryHeader, EntryKind, EntryName, Named, Refusal, Replica, Reply, Sectors, Tag,
@@ -150,7 +152,8 @@ impl<'a> Sharer<'a> {
 
     /// A correct write of the attacked block, or a trim if there is no data.
     pub fn sound_draft(&mut self, data: &[u8]) -> Result<Draft> {
-        self.draft(EntrySeal::new(self.code(), &[data]))
+        let data = self.encrypt(Grain::Sector, data);
+        self.draft(EntrySeal::new(self.code(), &[&data]))
     }
 
     /// The longest write that there is, which covers the attacked block.

@@ -177,6 +177,8 @@ async fn send(
 ) {
     let (volume, FalseWrite { sectors, .. }) = (session.volume(), &write);
     let (log, data) = (&volume.log, pattern(number, sectors.clone()));
+    let mut encryptor = session.own_cipher().encryptor(stonework_map::Grain::Sector);
+    let data = encryptor.apply(sectors.start, data.into());
     let header = EntryHeader {
         log: log.id,
         number: write.time,

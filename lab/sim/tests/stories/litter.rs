@@ -3,7 +3,7 @@
 use stonework_lab_sim::{Action, FalseEntry, Setup, Site, Spread, Story};
 use stonework_volume::{Body, Placed};
 
-use crate::lying_holders::{first_byte, small_quota, write_of};
+use crate::lying_holders::{first_byte, small_quota};
 
 fn nothing_to_lend() -> Setup {
     Setup {
@@ -17,7 +17,7 @@ fn nothing_to_lend() -> Setup {
 fn litter_beside_a_notice(story: &mut Story, spread: Spread) {
     let liar = story.lying_holder();
     story.lie(liar, async move |liar| {
-        let (first, second) = (0..1, 1..2);
+        let first = 0..1;
         let placed = Placed {
             segment: liar.store(2, 7, &Spread::all()).await,
             runs: vec![first],
@@ -27,9 +27,7 @@ fn litter_beside_a_notice(story: &mut Story, spread: Spread) {
         for number in 1..small_quota().quota_parts {
             liar.store(100 + number, 8, &Spread::all()).await;
         }
-        let mut entry = FalseEntry::new(3, &Body::Data(vec![second]));
-        entry.payload.extend([9; stonework_map::BLOCK_BYTES]);
-        liar.append(entry, &Spread::all()).await;
+        liar.append(liar.write_of(3, 1, 9), &Spread::all()).await;
     });
     assert_eq!(story.stored_parts(1), small_quota().quota_parts);
 }
@@ -114,7 +112,7 @@ fn a_volume_is_closed_after_a_liar_has_filled_its_quota_with_what_notices_name()
                 let segment = liar.store(number, 7, &Spread::all()).await;
                 liar.announce(number, segment).await;
             }
-            liar.append(write_of(100, 8), &Spread::all()).await;
+            liar.append(liar.write_of(100, 0, 8), &Spread::all()).await;
         });
         story.step(Action::Reclose);
         story.wait(20);

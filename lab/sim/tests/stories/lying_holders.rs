@@ -1,7 +1,7 @@
 //! A lying holder may leave any bytes, but must leave a volume that can be closed, read and repaired.
 
 use stonework_lab_sim::{Action, FalseEntry, Lie, Setup, Spread, Story};
-use stonework_map::{BLOCK_BYTES, Epoch, Parts, Petition, SeatSignature};
+use stonework_map::{Epoch, Parts, Petition, SeatSignature};
 use stonework_volume::{Body, Placed, Reply};
 
 /// The first byte of the volume, as a new holder reads it.
@@ -13,19 +13,12 @@ pub fn first_byte(story: &mut Story) -> Option<u8> {
     }
 }
 
-pub fn write_of(number: u64, byte: u8) -> FalseEntry {
-    let blocks = 0..1;
-    let mut entry = FalseEntry::new(number, &Body::Data(vec![blocks]));
-    entry.payload.extend([byte; BLOCK_BYTES]);
-    entry
-}
-
 #[test]
 fn an_entry_with_a_junk_hash_counts() {
     Story::tell(|story| {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
-            liar.append(write_of(2, 7), &Spread::with_junk_for([0, 1]))
+            liar.append(liar.write_of(2, 0, 7), &Spread::with_junk_for([0, 1]))
                 .await;
         });
         assert_eq!(first_byte(story), Some(7));
@@ -37,8 +30,10 @@ fn rival_entries_of_one_number_leave_one_value() {
     Story::tell(|story| {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
-            liar.append(write_of(2, 7), &Spread::omitting(0..2)).await;
-            liar.append(write_of(2, 8), &Spread::omitting(4..6)).await;
+            liar.append(liar.write_of(2, 0, 7), &Spread::omitting(0..2))
+                .await;
+            liar.append(liar.write_of(2, 0, 8), &Spread::omitting(4..6))
+                .await;
         });
         assert!(matches!(first_byte(story), Some(7 | 8)));
     });
@@ -254,7 +249,7 @@ fn a_volume_is_closed_and_written_after_a_liar_has_tried_to_commit_more_than_its
         story.lie(liar, async |liar| {
             let hoard = liar.hoard(liar.mark(2)).await;
             assert!(hoard.len() > 24);
-            liar.append(write_of(4, 7), &Spread::all()).await;
+            liar.append(liar.write_of(4, 0, 7), &Spread::all()).await;
             liar.commit(3, &hoard.iter().collect::<Vec<_>>()).await;
         });
         story.must_fit(stonework_volume::committed_parts(&story.record()), 24);
@@ -307,7 +302,7 @@ fn a_volume_is_closed_after_a_liar_has_tried_to_make_one_member_store_twice_its_
                 committed.push(liar.store(number, 7, &Spread::omitting([0])).await);
             }
             liar.commit(30, &committed.iter().collect::<Vec<_>>()).await;
-            liar.append(write_of(31, 7), &Spread::all()).await;
+            liar.append(liar.write_of(31, 0, 7), &Spread::all()).await;
         });
         story.heartbeats(Story::ALL);
         story.must_fit(story.stored_parts(0), 24);
@@ -330,7 +325,7 @@ fn a_volume_is_closed_after_its_quota_has_fallen_below_what_a_liar_has_stored() 
             }
             liar.commit(1, &[]).await;
             assert!(liar.volume().shares[0].quota_parts < 12);
-            liar.append(write_of(2, 7), &Spread::all()).await;
+            liar.append(liar.write_of(2, 0, 7), &Spread::all()).await;
         });
         let closer = story.takeover();
         let read = story.read(closer, 0);

@@ -22,7 +22,8 @@ fn claim(liar: &LyingHost, level: u8, page: &[u8]) -> Claim {
 /// Commits a block of sevens and this page, with this root, and releases the volume.
 async fn leave(liar: &LyingHost, page: &[u8], root: Vec<u8>) {
     let (mark, all) = (liar.mark(NUMBER), Spread::all());
-    let bytes = [&[7; BLOCK_BYTES], page].concat();
+    let sevens = liar.encrypt(stonework_map::Grain::Block, 0, &[7; BLOCK_BYTES]);
+    let bytes = [&sevens, page].concat();
     let segment = liar.put(liar.segment(mark), bytes, &all).await;
     let voted = liar.amend(liar.change(mark, &[&segment]), &all).await;
     let commit = Commit {

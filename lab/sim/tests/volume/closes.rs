@@ -88,11 +88,22 @@ struct Liar {
 }
 
 impl Liar {
+    fn encrypt(&self, address: u64, data: Bytes) -> Bytes {
+        let cipher = self.session.own_cipher();
+        cipher
+            .encryptor(stonework_map::Grain::Block)
+            .apply(address, data)
+    }
+
     async fn append(&self, number: u64, history: History, body: Body, data: &[u8]) {
+        let data = match &body {
+            Body::Data(runs) => self.encrypt(runs[0].start, data.to_vec().into()),
+            _ => Bytes::new(),
+        };
         let entry = Entry {
             number,
             kind: body.kind(),
-            payload: &[&Payload::head(history, &body), data],
+            payload: &[&Payload::head(history, &body), &data],
             drop_through: 0,
         };
         stonework_log::append(&self.session, &self.session.volume().log, entry).await;
@@ -101,7 +112,10 @@ impl Liar {
     /// Stores one block of this byte under this number, and claims that it is `run`.
     async fn put(&self, number: u64, byte: u8, run: Range<u64>) -> Placed {
         let generation = self.session.volume().generation;
-        let (mark, data) = (Mark { generation, number }, vec![block_of(byte)]);
+        let (mark, data) = (
+            Mark { generation, number },
+            vec![self.encrypt(run.start, block_of(byte))],
+        );
         let segment = self.segments.put(mark, data, Priority::Guest).await;
         let runs = vec![run];
         Placed { segment, runs }

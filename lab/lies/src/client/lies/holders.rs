@@ -9,8 +9,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_lab_lying_host::{FalseEntry, Misdeed, Spread, hostile_index};
 use stonework_map::{
-    Afterwards, BLOCK_BYTES, Certified, Commit, Credentials, Incarnation, Line, Petition, Seat,
-    SeatSignature, SegmentId, ServerId, Statement,
+    Afterwards, BLOCK_BYTES, Certified, Commit, Credentials, Grain, Incarnation, Line, Petition,
+    Seat, SeatSignature, SegmentId, ServerId, Statement,
 };
 use stonework_seal::{Column, SealedSegment, lies};
 use stonework_volume::{self as volume, Placed};
@@ -49,8 +49,8 @@ pub(super) fn inconsistent_fragments(client: &mut LyingClient) -> Result<()> {
     let (volume, members) = (client.host.volume(), client.log_members());
     let (code, runs) = (volume.code.log(), vec![client.block_in(BLOCK_BYTES)]);
     let FalseEntry { kind, payload, .. } = FalseEntry::new(1, &volume::Body::Data(runs));
-    let [first, second] =
-        (client.plan.values.each_ref()).map(|value| [&payload[..], value].concat());
+    let [first, second] = (client.plan.values.each_ref())
+        .map(|value| [payload.clone(), client.encrypt(Grain::Block, value)].concat());
     let few = client.league_and(members.clone(), code.faults());
     let too_many = client.victims(members.clone(), code.width() - code.data() + 1);
     client
@@ -99,7 +99,7 @@ pub(super) fn junk_seals(client: &mut LyingClient) -> Result<()> {
         let stored = put(
             client,
             number,
-            value.clone(),
+            client.encrypt(Grain::Block, value),
             &Spread {
                 junk,
                 ..Spread::all()

@@ -6,7 +6,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use rand::Rng;
-use stonework_map::Position;
+use stonework_map::{Grain, Position};
 use stonework_seal::{EntrySeal, lies};
 
 use super::Sharer;
@@ -35,6 +35,7 @@ fn write_twice(
     let too_many = sharer.some_members(code.width() - code.data() + 1);
     let few = sharer.dispensable_members();
     sharer.report().may_have_written.push(first.clone());
+    let [first, second] = &[first, second].map(|value| sharer.encrypt(Grain::Sector, value));
 
     for (values, wronged) in [
         ([&second[..], first], too_many),
