@@ -365,6 +365,18 @@ impl Liveness {
             && shares.all(|it| it.epoch <= group.epoch)
     }
 
+    /// Whether the record names a later epoch of a group than the state has, and the members may yet show that.
+    /// A writer with the old record would count the receipt of a member that has left, and no closer does.
+    ///
+    /// If m members have nothing newer, that record was lost with its manager before it reached them.
+    pub(crate) fn may_lack_named_epoch(&self, registry: &Registry, volume: &Volume) -> bool {
+        volume.shares.iter().any(|share| {
+            let group = registry.group(share.group);
+            let agrees = |&it: &ServerId| self[it].is_up() && self[it].ahead_in.is_empty();
+            share.epoch > group.epoch && members(group).filter(agrees).count() < group.code.data()
+        })
+    }
+
     /// Whether the member has had its disk since the logs of the group's volumes were made, or has their data.
     fn remembers(&self, registry: &Registry, server: ServerId, group: &Group) -> bool {
         let volumes = &registry.volumes_in(group.id).live;

@@ -14,10 +14,10 @@ use stonework_ledger::next::{self, LogPlan};
 use stonework_map::{Log, LogSeat, LostMembers, PublicKey, ServerId, Volume};
 
 use crate::liveness::Liveness;
-use crate::planner::placement::placement_hash;
 use crate::quotas::{self, Quotas};
 use crate::registry::{Intent, Registry, log_members, members};
 use crate::small_disks::{is_undersized, is_undersized_for_logs};
+use crate::ties::placement_hash;
 
 /// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
 const VOLUME_FRACTION: u64 = 16;

@@ -18,16 +18,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_control::is_temporary_snapshot_name;
-use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, ServerId, Share, Volume, VolumeId};
+use stonework_map::{Mode, ServerId, Share, Volume, VolumeId};
 use stonework_mutant::mutant;
-use stonework_volume::{
-    cleanable_parts, committed_parts, excess_garbage_parts, live_parts, quota_beside_pins,
-    rollback_quota_parts, working_quota_parts,
-};
+pub(crate) use stonework_volume::quota_parts;
+use stonework_volume::{cleanable_parts, committed_parts, live_parts};
 
 use crate::liveness::{Liveness, MAX_SILENCE};
+use crate::needs::{
+    Needs, Space, full_need, held_parts, need, parts_for, settled_quota_parts, size_parts,
+};
 use crate::registry::{Intent, Registry, log_members, members, sources};
 use crate::small_disks::is_undersized;
 
@@ -67,60 +67,6 @@ const QUIET_TIME: Duration = Duration::from_secs(5);
 /// A server with less room than this refuses a large write.
 const FULL_MARGIN_PARTS: u64 = 16;
 
-/// What one share of a volume needs at each member of its group.
-pub(crate) struct Needs {
-    /// For the data that it has.
-    pub(crate) present_parts: u64,
-    /// If the volume were written in full.
-    pub(crate) full_parts: u64,
-}
-
-impl Needs {
-    pub(crate) fn of(volume: &Volume, share: &Share) -> Self {
-        // The data lies where the quota is, which on unequal disks is not evenly.
-        let all_parts = quota_parts(volume);
-        let needed_parts = need(volume, live_parts(volume)).min(all_parts);
-        let present_parts = u128::from(share.quota_parts) * u128::from(needed_parts);
-        Self {
-            present_parts: present_parts.div_ceil(all_parts.max(1).into()) as u64,
-            full_parts: full_need(volume).div_ceil(volume.shares.len() as u64),
-        }
-    }
-}
-
-/// The quota at which a holder with so many parts of live data can overwrite for ever, even after a rollback.
-fn need(volume: &Volume, live_parts: u64) -> u64 {
-    working_quota_parts(volume, live_parts * part_blocks(volume)).max(rollback_quota_parts(volume))
-}
-
-/// The same once every block has been written anew.
-fn full_need(volume: &Volume) -> u64 {
-    quota_beside_pins(volume, volume.blocks(), volume.blocks())
-}
-
-/// The parts of the last commit and of the pins.
-fn held_parts(volume: &Volume) -> u64 {
-    committed_parts(volume) + volume.retained_parts()
-}
-
-/// The least quota for the last commit. Garbage takes the place of the room that is meant for it, but not
-/// that of the reserves.
-fn settled_quota_parts(volume: &Volume) -> u64 {
-    need(volume, live_parts(volume)) + excess_garbage_parts(volume)
-}
-
-fn part_blocks(volume: &Volume) -> u64 {
-    (MAX_PART_ROWS * volume.code.data()) as u64
-}
-
-fn parts_for(volume: &Volume, bytes: u64) -> u64 {
-    bytes.div_ceil(part_blocks(volume) * BLOCK_BYTES as u64)
-}
-
-fn size_parts(volume: &Volume) -> u64 {
-    parts_for(volume, volume.size_bytes)
-}
-
 /// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
 /// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
 pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
@@ -128,17 +74,6 @@ pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
         true => u64::MAX / 2,
         false => 2 * full_need(volume),
     }
-}
-
-pub(crate) fn quota_parts(volume: &Volume) -> u64 {
-    volume.shares.iter().map(|share| share.quota_parts).sum()
-}
-
-/// Some of one server's space.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Space {
-    parts: u64,
-    log_bytes: u64,
 }
 
 /// Space that the registry's records do not promise, and that is not free all the same.

@@ -846,6 +846,12 @@ impl Parts<'_> {
             return Outcome::Wait;
         }
 
+        if self.liveness.may_lack_named_epoch(self.registry, volume)
+            && !mutant!(opens_with_old_group)
+        {
+            return Outcome::Wait;
+        }
+
         let plan = (!next::needs_close(volume)).then(|| match user.key == steward {
             true => Some(self.placer().idle_plan(volume)),
             false => self.placer().plan(volume),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use stonework_control::message::{Request, Response};
 use stonework_control::{Attachment, AttachmentId};
 use stonework_map::{
-    Credentials, Group, NodeKey, PinId, PublicKey, ServerId, Verified, Volume, VolumeId,
+    Credentials, Group, NodeKey, PinId, PublicKey, ServerId, Term, Verified, Volume, VolumeId,
     VolumeStatus,
 };
 
@@ -239,6 +239,11 @@ impl Simulated {
     pub fn records(&self) -> impl Iterator<Item = &Verified<Volume>> {
         let volumes = self.manager.registry().volumes.values();
         volumes.map(|it| &it.record.0)
+    }
+
+    /// The term in which it makes proposals.
+    pub fn term(&self) -> Term {
+        self.manager.registry().meta.term
     }
 
     /// Whether the manager waits for an admin to resume it.

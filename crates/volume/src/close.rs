@@ -206,16 +206,9 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
         .filter_map(|entry| Some((entry.name, Payload::parse(&entry.payload, volume.blocks())?)))
         .collect();
 
-    // A holder that has not heard of the fence may have had a newer group's record from a server.
-    let known = committer.session().credentials();
-    let is_ahead = |Placed { segment, .. }: &Placed| {
-        let group = known.group(segment.line.segment.group);
-        group.is_some_and(|group| segment.certificate.is_ahead_of(group))
-    };
-    let mut segments = entries.iter().flat_map(|(_, entry)| entry.body.segments());
-    if segments.any(is_ahead) && !mutant!(closes_with_old_group) {
-        committer.manager.insist(Petition::Refresh).await;
-    }
+    let placed = entries.iter().flat_map(|(_, entry)| entry.body.segments());
+    let segments = Vec::from_iter(placed.map(|it| &it.segment));
+    crate::newer_groups::learn(committer.session(), &committer.manager, &segments).await;
 
     let credentials = committer.session().credentials();
     let (mut layer, mut applied, mut unreadable) = (Layer::default(), 0, 0);

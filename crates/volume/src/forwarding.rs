@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use stonework_map::{BadRecord, Credentials, Misbehaviour, Mode, PublicKey};
-use stonework_task::Session;
+use stonework_task::{Answer, Session};
 use stonework_wire::{Body, Priority, Reply, Shown};
 
 /// Asks each known server once for its records, and takes the newer ones, until it is dropped.
 pub async fn ask_servers<Never>(session: &Session) -> Never {
-    let (context, known) = (session.context(), session.credentials());
+    let known = session.credentials();
     let seats = known.groups.iter().flat_map(|group| group.sources());
     let mut round = session.round(Priority::Guest);
     for server in BTreeSet::from_iter(seats.map(|(_, seat)| seat.endpoint.server)) {
@@ -20,14 +20,21 @@ pub async fn ask_servers<Never>(session: &Session) -> Never {
     }
 
     loop {
-        let answer = round.next().await;
-        if let Ok(Reply::Records(shown)) = answer.result {
-            match merge(&session.credentials(), *shown, &context.manager_key()) {
-                Ok(merged) => session.update_records(&merged),
-                Err(_) => context.accuse(answer.server, Misbehaviour::Forgery),
-            }
-        }
+        take_answer(session, round.next().await);
     }
+}
+
+/// Takes the newer records in a server's answer, and returns whether it had any records.
+pub fn take_answer(session: &Session, answer: Answer) -> bool {
+    let (context, Ok(Reply::Records(shown))) = (session.context(), answer.result) else {
+        return false;
+    };
+    let merged = merge(&session.credentials(), *shown, &context.manager_key());
+    match &merged {
+        Ok(merged) => session.update_records(merged),
+        Err(_) => context.accuse(answer.server, Misbehaviour::Forgery),
+    }
+    merged.is_ok()
 }
 
 fn merge(own: &Credentials, shown: Shown, manager: &PublicKey) -> Result<Credentials, BadRecord> {

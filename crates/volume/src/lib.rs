@@ -31,6 +31,7 @@ mod handle;
 mod holder;
 mod litter;
 mod log_book;
+mod newer_groups;
 mod pace;
 mod pack;
 mod petitioner;
@@ -61,6 +62,8 @@ pub use holder::Holder;
 pub use progress::Progress;
 pub use request::{Data, Error, Reply, Request, Span};
 pub use resources::Resources;
-pub use space::{least_quota_parts, quota_beside_pins, rollback_quota_parts, working_quota_parts};
+pub use space::{
+    least_quota_parts, quota_beside_pins, quota_parts, rollback_quota_parts, working_quota_parts,
+};
 pub use stonework_index::Difference;
 pub use tuning::Tuning;

@@ -16,6 +16,8 @@ pub(crate) struct Attachment {
     pub key: Arc<NodeKey>,
     /// Whether the last manager that was not recovering had it.
     pub is_present: bool,
+    /// Whether any such manager has lacked it, and may have told its host that it has ended.
+    pub has_been_missing: bool,
     /// Whether a manager has refused its host's claim.
     pub is_refused: bool,
     /// The process that believes it has had a claim taken which no manager has seen.
@@ -52,9 +54,15 @@ impl Attachments {
         self.get(id).is_present && !self.stale.contains(&node)
     }
 
+    /// Whether the process may have been told that it is detached or replaced.
+    pub fn may_have_ended(&self, node: NodeId, id: AttachmentId) -> bool {
+        self.get(id).has_been_missing || self.stale.contains(&node)
+    }
+
     pub fn note_present(&mut self, is_present: impl Fn(AttachmentId) -> bool) {
         for (&id, attachment) in &mut self.all {
             attachment.is_present = is_present(id);
+            attachment.has_been_missing |= !attachment.is_present;
         }
     }
 
@@ -119,6 +127,7 @@ impl World {
             listed,
             key,
             is_present,
+            has_been_missing: false,
             is_refused,
             unclaimed,
         };

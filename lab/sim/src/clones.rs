@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use stonework_control::SnapshotName;
-use stonework_control::message::AdminRequest;
+use stonework_control::message::{AdminRequest, Reply};
+use stonework_control::{SnapshotName, VolumeView};
 use stonework_map::PinId;
 
 use crate::world::Role;
@@ -53,6 +53,23 @@ impl World {
         let mut attachments = self.attachments.borrow_mut();
         (attachments.of_holders, attachments.are_shared) = (None, false);
         self.managers.backup = self.copy_database();
+        Some(())
+    }
+
+    /// Deletes the other volumes again, which a restore has brought back because no record had told of that.
+    pub(crate) fn delete_ancestors(&mut self) -> Option<()> {
+        self.resume()?;
+        let Reply::Volumes(views) = self.admin(AdminRequest::ListVolumes { after: None })? else {
+            panic!("a list was asked for")
+        };
+        let own = self.volume();
+        for VolumeView { name, id, .. } in views.into_iter().filter(|it| it.id != own) {
+            self.admin(AdminRequest::ConfirmName {
+                name: name.clone(),
+                id,
+            });
+            self.admin(AdminRequest::DeleteVolume { name, force: true });
+        }
         Some(())
     }
 

@@ -58,7 +58,7 @@ impl World {
                     Ok((run, all))
                 };
                 let outcome = try_join_all(runs.into_iter().map(read_run)).await;
-                let has_ended = !attachments.borrow().get(attachment).is_present;
+                let has_ended = attachments.borrow().get(attachment).has_been_missing;
                 if !(has_ended && outcome == Err(Error::Fenced)) {
                     judge_inspection(&mut judge.borrow_mut(), id, outcome);
                 }

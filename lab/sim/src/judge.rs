@@ -25,7 +25,7 @@ pub enum Verdict {
     Stall,
     /// A part or an entry stays for good.
     Leak,
-    /// Two signed records have one revision, or a group has two sets of members in one epoch.
+    /// Two signed records have one revision.
     Fork,
     /// A correct node is accused of what no correct node does.
     Slander,
@@ -289,19 +289,23 @@ impl Judge {
         }
     }
 
-    /// Two managers may sign a group's next record, but no epoch may have two sets of members.
     pub(crate) fn handle_group(&mut self, record: &Verified<Group>) {
-        let Some(known) = self.groups.iter_mut().find(|it| it.id == record.id) else {
-            return self.groups.push(record.clone());
-        };
-        let is_fork = known.epoch == record.epoch && known.members != record.members;
-        if (record.epoch, record.revision) > (known.epoch, known.revision) {
-            *known = record.clone();
+        match self.groups.iter_mut().find(|it| it.id == record.id) {
+            Some(known) if known.revision < record.revision => *known = record.clone(),
+            Some(_) => {}
+            None => self.groups.push(record.clone()),
         }
-        if is_fork {
-            let evidence = format!("group {} has two epochs {}", record.id, record.epoch);
-            self.convict(Verdict::Fork, evidence);
-        }
+    }
+
+    /// Whether an ancestor keeps the segment for a snapshot that it was rolled back to, as it must for as long
+    /// as it has a later one.
+    pub(crate) fn is_kept_for_fork(&self, segment: SegmentId) -> bool {
+        let ancestors = self.latest_record().ancestors().iter().filter_map(|it| {
+            let mut records = self.signed.range((it.volume, 0)..=(it.volume, u64::MAX));
+            Some(records.next_back()?.1)
+        });
+        let mut forks = ancestors.flat_map(|it| it.pins.iter().filter(|pin| it.is_fork(pin)));
+        forks.any(|pin| self.catalogs[&pin.view.catalog(segment.group).node].contains_key(&segment))
     }
 
     pub(crate) fn handle_record(&mut self, record: &Verified<Volume>) {

@@ -11,7 +11,7 @@ use stonework_manager_core::{
     DatabaseCopy, FixedQuota, Intervention, Link, Overrides, Provenance, Simulated,
     SimulatedSettings, Steward, StewardCommand, StewardReport,
 };
-use stonework_map::{Credentials, Petition, PublicKey, ServerId, VolumeId};
+use stonework_map::{Credentials, Petition, PublicKey, ServerId, Term, VolumeId};
 use stonework_task::{Driver, PetitionId, Time};
 use stonework_volume::Resources;
 
@@ -80,7 +80,7 @@ impl Managers {
 fn settings(setup: &Setup) -> SimulatedSettings {
     let is_free = setup.control == Control::None;
     SimulatedSettings {
-        grace: Duration::from_secs(if is_free { 5 } else { 600 }),
+        grace: Duration::from_secs(if is_free { 5 } else { 40 }),
         holder_grace: HOLDER_GRACE,
         shards_per_server: setup.groups,
         reviews_per_tick: 1024,
@@ -123,6 +123,7 @@ pub(crate) struct Manager {
     steward: Steward,
     origin: Rc<Cell<Instant>>,
     time: Time,
+    term: Term,
     waiters: BTreeMap<Link, Waiter>,
     responses: Vec<(Link, Response)>,
     /// The revision of each volume that the judge has been shown.
@@ -178,6 +179,10 @@ impl Manager {
 
     fn advance(&mut self) {
         self.responses.extend(self.core.advance(self.now()));
+        // A term is a millisecond, which two managers must not share.
+        if std::mem::replace(&mut self.term, self.core.term()) != self.term {
+            self.origin.update(|it| it + Duration::from_millis(5));
+        }
 
         let judge = &mut *self.judge.borrow_mut();
         self.core.groups().for_each(|it| judge.handle_group(it));
@@ -387,6 +392,7 @@ impl World {
         let leader = self.start_node(keys::manager().public(), None, |driver| {
             let resources = Resources::new(driver.context(), setup.memory_bytes);
             Role::Manager(Box::new(Manager {
+                term: core.term(),
                 core,
                 steward: Steward::new(setup.tuning, resources),
                 origin,
@@ -403,10 +409,12 @@ impl World {
         self.managers.leader = Some(leader);
     }
 
-    /// A host's petition goes to the leader on a link of its own, and a steward's to its own manager.
+    /// A host's petition goes on a link of its own to the manager that led when it was sent, and a steward's to
+    /// its own manager.
     pub(crate) fn deliver_petition(
         &mut self,
         (node, key, attachment): (NodeId, PublicKey, Option<AttachmentId>),
+        to: Option<NodeId>,
         id: PetitionId,
         volume: VolumeId,
         petition: Petition,
@@ -417,6 +425,9 @@ impl World {
             self.with_manager_at(node, |it| it.core.handle_steward_report(report, it.now()));
             return;
         };
+        if to != self.managers.leader {
+            return;
+        }
 
         let is_for_steward = matches!(petition, Petition::Share | Petition::Retire(_));
         let waiter = Waiter::Petition(Petitioner {

@@ -32,6 +32,8 @@ pub(crate) enum Event {
     Petition {
         from: NodeId,
         caller: PublicKey,
+        /// The manager that leads when it is sent.
+        to: Option<NodeId>,
         /// A steward has none.
         attachment: Option<AttachmentId>,
         id: PetitionId,

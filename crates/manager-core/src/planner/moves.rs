@@ -12,13 +12,14 @@ use stonework_map::{Code, Group, GroupId, Position, SLOT_BYTES, ServerId};
 
 use super::capacity;
 use super::joiners::{Copying, Joiners};
-use super::placement::{count_shards, placement_hash};
+use super::placement::count_shards;
 use crate::liveness::Liveness;
 use crate::names;
 use crate::quotas::{Quotas, usable_parts};
 use crate::registry::{Intent, Registry, ServerEntry, members, sources};
 use crate::settings::Settings;
 use crate::space::{Permille, SpaceModel};
+use crate::ties::placement_hash;
 use crate::upkeep::Upkeep;
 
 /// A liar could keep data moving by changing the size that it claims. So a server that has lost a shard

@@ -10,7 +10,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
@@ -20,6 +19,7 @@ use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId};
 use crate::liveness::Liveness;
 use crate::registry::{GroupVolumes, Intent, Registry, members};
 use crate::space::{SpaceModel, USUAL_WEIGHT};
+use crate::ties::placement_hash;
 use crate::{names, quotas};
 
 /// Up to this many servers, a host would have links to nearly all of them anyway. A larger cluster
@@ -347,14 +347,6 @@ impl<'a> Placer<'a> {
         )
         .hint(hint)
     }
-}
-
-/// Breaks ties differently in each group, so that a dead server's groups have different peers and
-/// targets.
-pub(crate) fn placement_hash(subject: impl Hash, server: ServerId) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (subject, server).hash(&mut hasher);
-    hasher.finish()
 }
 
 /// Every registered server's shards under `code`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stonework_map::{DeletedVolumes, Share, Volume, VolumeId};
 
-use crate::quotas::Needs;
+use crate::needs::Needs;
 
 /// The volumes of one group, with sums over their shares. The parts are those at each member.
 #[derive(Debug, Default, PartialEq, Eq)]

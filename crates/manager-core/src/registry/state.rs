@@ -218,7 +218,7 @@ pub(crate) struct VolumeEntry {
     /// The log that an admin [lets end](crate::requests::salvage) without these members.
     pub(crate) salvaged_log: Option<(LogId, LostMembers)>,
     /// The most that any proposal of the next record takes beyond this one, at each server.
-    pub(crate) proposed_space: BTreeMap<ServerId, crate::quotas::Space>,
+    pub(crate) proposed_space: BTreeMap<ServerId, crate::needs::Space>,
     /// The log may know of later records. None is made until it has been asked.
     pub(crate) needs_relearning: bool,
     /// The snapshots that the record lacks, the oldest first.

@@ -237,7 +237,7 @@ impl Registry {
     pub(crate) fn set_proposed_space(
         &mut self,
         id: VolumeId,
-        spaces: BTreeMap<ServerId, crate::quotas::Space>,
+        spaces: BTreeMap<ServerId, crate::needs::Space>,
     ) {
         self.state.volumes.edit(&id).proposed_space = spaces;
     }

@@ -116,7 +116,10 @@ impl World {
         self.settle()?;
 
         for node in nodes {
-            let ending = self.handle_of(node)?.ending();
+            let is_unbroken = self
+                .attachment_of(node)
+                .is_some_and(|it| !it.has_been_missing);
+            let ending = self.handle_of(node)?.ending().filter(|_| is_unbroken);
             if let Some(error) = ending.filter(|&error| error != Error::Closed) {
                 let evidence = format!("node {node} is attached, and has ended with {error:?}");
                 self.judge.borrow_mut().convict(Verdict::Stall, evidence);

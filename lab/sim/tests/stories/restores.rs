@@ -3,7 +3,7 @@
 //! Growing the volume makes a record of which no server hears but through its proposal. A restored
 //! manager that misses that record uses its revision again, for the notice of its recovery.
 
-use stonework_lab_sim::{Action, Lie, Site, Story};
+use stonework_lab_sim::{Action, Lie, Provenance, Site, Story};
 use stonework_map::ServerId;
 
 fn hold_and_back_up(story: &mut Story) {
@@ -202,5 +202,49 @@ fn a_member_that_has_lost_its_disk_does_not_stand_in_for_the_survivor_with_the_p
         story.world.lose_disk(ServerId(1), true);
         restore_without(story, [0, 2]);
         story.step(Action::Takeover);
+    });
+}
+
+#[test]
+fn a_closer_keeps_a_write_for_which_a_member_that_a_restored_manager_does_not_know_has_signed() {
+    for provenance in [Provenance::Backup, Provenance::Snapshot] {
+        Story::tell(|story| {
+            let holder = story.takeover();
+            story.step(Action::Backup);
+            story.hold(Site::Submit, []);
+            story.replace(5, 6);
+            story.step(Action::Notify);
+            story.hold_for(holder, Site::Put, [0]);
+            assert!(story.write_large(holder).is_done());
+            story.world.kill(holder);
+
+            // The host's next process opens the volume before the servers have shown the group's record.
+            story.hold(Site::Report, Story::ALL);
+            story.restore(provenance);
+            story.reopen();
+            story.wait(3);
+        });
+    }
+}
+
+#[test]
+fn nobody_writes_to_a_group_that_is_older_than_the_record() {
+    Story::tell(|story| {
+        story.takeover();
+        story.step(Action::Backup);
+        story.corrupt(5, Lie::Deny);
+        story.replace(5, 6);
+        story.step(Action::Notify);
+        story.step(Action::Release);
+
+        // The liar has left the group, and still gives receipts.
+        let reports = story.hold(Site::Report, Story::ALL);
+        story.restore(Provenance::Backup);
+        let holder = story.reopen();
+        story.hold_for(holder, Site::Put, [0]);
+        story.write_large(holder);
+        story.world.kill(holder);
+        story.go(reports);
+        (0..4).for_each(|_| story.heartbeats(Story::ALL));
     });
 }
