@@ -138,6 +138,7 @@ impl Attachment {
 
     /// Has the credentials refreshed if the manager's list shows that they have changed.
     pub fn follow(&self, listed: &control::Attachment) {
+        self.0.mailbox.note_watch();
         if self.is_standby() && !listed.is_standby {
             self.post(Message::TakeOver);
         }

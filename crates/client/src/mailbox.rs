@@ -1,13 +1,16 @@
 //! How other threads reach a [`Network`](crate::network::Network).
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
 use std::task::Waker;
+use std::time::Instant;
 
 use stonework_control as control;
 use stonework_map::{Credentials, Declined};
 use stonework_task::PetitionId;
 
 use crate::attachment::Attachment;
+use crate::mutex::lock;
 
 /// What has become of an attachment.
 pub(crate) enum Message {
@@ -29,12 +32,27 @@ pub(crate) enum Message {
 pub struct Mailbox {
     messages: Sender<(Attachment, Message)>,
     waker: Waker,
+    /// When the watch last had an answer. That is no reason for a turn, so it is no message.
+    watched_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Mailbox {
     pub(crate) fn new(waker: Waker) -> (Self, Receiver<(Attachment, Message)>) {
         let (messages, inbox) = mpsc::channel();
-        (Self { messages, waker }, inbox)
+        let mailbox = Self {
+            messages,
+            waker,
+            watched_at: Arc::default(),
+        };
+        (mailbox, inbox)
+    }
+
+    pub(crate) fn note_watch(&self) {
+        *lock(&self.watched_at) = Some(Instant::now());
+    }
+
+    pub(crate) fn take_watch(&self) -> Option<Instant> {
+        lock(&self.watched_at).take()
     }
 
     /// Has the network open a volume, in place of any earlier opening there. That deposes the

@@ -92,6 +92,7 @@ impl NetworkBuilder {
             links: self.links,
             reporter: self.uplink.reporter(),
             uplink: self.uplink,
+            mailbox: self.mailbox,
             inbox: self.inbox,
             avoided: BTreeSet::new(),
             last_id: 0,
@@ -116,6 +117,7 @@ pub struct Network {
     links: ServerLinks,
     uplink: Uplink,
     reporter: Reporter,
+    mailbox: Mailbox,
     inbox: Receiver<(Attachment, Message)>,
     avoided: BTreeSet<ServerId>,
     last_id: RequestId,
@@ -282,6 +284,9 @@ impl Network {
     /// rest of the turn.
     pub fn receive(&mut self) {
         self.links.receive(&self.driver, Instant::now());
+        if let Some(at) = self.mailbox.take_watch() {
+            self.driver.handle_watch(self.links.time_at(at));
+        }
         while let Ok((attachment, message)) = self.inbox.try_recv() {
             self.handle_message(attachment, message);
         }

@@ -22,7 +22,8 @@ use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, 
 use crate::overflow::Overflow;
 use crate::stalled::StalledLinks;
 
-/// Reads go round a server that is down, so nothing else may ever find out that it is back.
+/// Reads go round a server that is down, so nothing else may ever find out that it is back. Each such
+/// server is dialled once in this time.
 const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The indexes of the two lanes.
@@ -46,7 +47,9 @@ pub struct ServerLinks {
     /// The servers whose last link has failed.
     down: BTreeSet<ServerId>,
     avoided: BTreeSet<ServerId>,
+    /// When the next of those that are down is dialled, and the last that was.
     probe_at: Instant,
+    probed: ServerId,
     /// A buffer for the encoded request, without its payload.
     head: Vec<u8>,
     sent: u64,
@@ -90,6 +93,7 @@ impl ServerLinks {
             down: BTreeSet::new(),
             avoided: BTreeSet::new(),
             probe_at: origin,
+            probed: ServerId::default(),
             head: Vec::new(),
             sent: 0,
             bulk_received_bytes: 0,
@@ -108,7 +112,7 @@ impl ServerLinks {
 
     /// Sets the driver's time, and gives it what has arrived.
     pub fn receive(&mut self, driver: &Driver, now: Instant) {
-        driver.set_time(now.saturating_duration_since(self.origin));
+        driver.set_time(self.time_at(now));
         while let Some(event) = self.lanes[URGENT].links.poll_event(now) {
             self.handle_link_event(driver, event);
         }
@@ -133,10 +137,7 @@ impl ServerLinks {
             }
         }
         if is_busy && self.probe_at <= now {
-            self.probe_at = now + PROBE_INTERVAL;
-            for &server in self.down.difference(&self.avoided) {
-                self.lanes[URGENT].route(driver, server, now);
-            }
+            self.probe(driver, now);
         }
 
         self.bulk_received_bytes = 0;
@@ -165,6 +166,11 @@ impl ServerLinks {
         self.origin.checked_add(time)
     }
 
+    /// What the driver's clock shows at this moment.
+    pub fn time_at(&self, moment: Instant) -> Duration {
+        moment.saturating_duration_since(self.origin)
+    }
+
     /// Treats exactly these servers as unreachable from now on.
     pub fn avoid(&mut self, driver: &Driver, servers: BTreeSet<ServerId>) {
         let before = std::mem::replace(&mut self.avoided, servers);
@@ -175,6 +181,18 @@ impl ServerLinks {
             if !self.down.contains(&server) {
                 driver.handle_link_up(server);
             }
+        }
+    }
+
+    /// Dials one server that is down. After a power cut all of them are, and a fleet's hosts would otherwise
+    /// make all their handshakes in the moment in which the guests need the servers most.
+    fn probe(&mut self, driver: &Driver, now: Instant) {
+        let absent = || self.down.difference(&self.avoided).copied();
+        let next = absent().find(|&it| it > self.probed).or(absent().next());
+        self.probe_at = now + PROBE_INTERVAL / absent().count().max(1) as u32;
+        if let Some(server) = next {
+            self.probed = server;
+            self.lanes[URGENT].route(driver, server, now);
         }
     }
 
@@ -276,5 +294,26 @@ impl Lane {
                 None => Route::Away,
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn servers_that_are_down_are_probed_one_at_a_time_and_each_once_in_the_interval() {
+        let (poll, key) = (mio::Poll::new().unwrap(), NodeKey::from_seed([1; 32]));
+        let (driver, start) = (Driver::new(key.public(), [0; 32]), Instant::now());
+        let mut links = ServerLinks::new(poll.registry(), &key, start).unwrap();
+        links.down.extend((1..=6).map(ServerId));
+        links.avoided.insert(ServerId(3));
+
+        let mut probed = Vec::new();
+        while links.probe_at < start + 2 * PROBE_INTERVAL {
+            links.probe(&driver, links.probe_at);
+            probed.push(links.probed.0);
+        }
+        assert_eq!(probed, [1, 2, 4, 5, 6, 1, 2, 4, 5, 6]);
     }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     pub down: RefCell<BTreeSet<ServerId>>,
     pub accusations: RefCell<VecDeque<Accusation>>,
     pub petitions: RefCell<Petitions>,
+    pub watched_at: Cell<Option<Time>>,
     pub offload: Box<dyn Fn(Job)>,
 }
 
@@ -117,6 +118,11 @@ impl Context {
         let (sender, receiver) = oneshot::channel();
         (self.0.offload)(Box::new(move || drop(sender.send(work()))));
         async { receiver.await.expect("a job is run, and does not panic") }
+    }
+
+    /// When the manager last answered the host's watch, which brings the news of all its volumes.
+    pub fn watched_at(&self) -> Option<Time> {
+        self.0.watched_at.get()
     }
 
     /// Whether the link to the server is known to be down. It only chooses whom to ask first.

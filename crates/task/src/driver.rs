@@ -55,6 +55,7 @@ impl Driver {
             down: Default::default(),
             accusations: Default::default(),
             petitions: Default::default(),
+            watched_at: Default::default(),
             offload: Box::new(offload),
         };
         Self {
@@ -122,6 +123,11 @@ impl Driver {
             // The task may have been cancelled.
             let _ = waiter.send(verdict);
         }
+    }
+
+    /// The manager answered the host's watch at this time, and the volumes are being told what it said.
+    pub fn handle_watch(&self, at: Time) {
+        self.context.0.watched_at.set(Some(at));
     }
 
     /// The next request for a server.

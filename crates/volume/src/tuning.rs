@@ -32,8 +32,11 @@ pub struct Tuning {
     pub growth_blocks: u64,
     /// The pause before a petition or a read is repeated. It doubles up to `patience`.
     pub retry: Duration,
-    /// The holder asks for fresh credentials when a request or a commit has taken this long.
+    /// A request or a commit that has taken this long is stuck.
     pub patience: Duration,
+    /// A stuck volume asks for news itself once its host's watch has had no answer for this long. A watch
+    /// is held for at most 10 s.
+    pub max_watch_silence: Duration,
     /// A standby that has not been read for this long lets its holder return to sole mode.
     pub standby_lull: Duration,
 }
@@ -54,6 +57,7 @@ impl Tuning {
             growth_blocks: 16,
             retry: Duration::from_millis(20),
             patience: Duration::from_millis(500),
+            max_watch_silence: Duration::from_millis(500),
             standby_lull: Duration::from_millis(40),
         }
     }
@@ -81,6 +85,7 @@ impl Default for Tuning {
             growth_blocks: 4096,
             retry: Duration::from_millis(10),
             patience: Duration::from_secs(1),
+            max_watch_silence: Duration::from_secs(15),
             standby_lull: Duration::from_secs(2),
         }
     }
