@@ -17,6 +17,7 @@ use crate::grants::Grants;
 use crate::pace::{Pace, Throttle};
 use crate::records::Records;
 use crate::standing::Standing;
+use crate::summaries::Stale;
 
 /// Enough for the branches of the largest catalog, and the leaves that recent commits have touched.
 const NODE_CACHE_BYTES: usize = 32 << 20;
@@ -36,6 +37,7 @@ pub struct Host {
     pub records: Records,
     pub standing: Standing,
     pub grants: Grants,
+    pub stale: Stale,
     /// What the wall clock is ahead of the context's.
     pub clock_offset: Cell<Duration>,
     pub counters: RefCell<MemberCounters>,
@@ -55,10 +57,12 @@ pub struct Host {
 impl Host {
     /// Knows nothing of the disk yet.
     pub fn new(context: &Context, key: NodeKey, storage: Rc<dyn Storage>) -> Self {
+        let stale = Stale::default();
         Self {
             context: context.clone(),
             key: Arc::new(key),
-            records: Records::new(context, &storage),
+            records: Records::new(context, &storage, &stale),
+            stale,
             standing: Standing::new(context, &storage),
             damaged: DamagedParts::new(&storage),
             storage,

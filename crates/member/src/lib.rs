@@ -11,6 +11,7 @@
 //! | `log` | the fragments of entries | volume |
 //! | `shared_log`, `registers` | the entries and the floors of a shared log | volume |
 //! | `grants` | nothing durable | server |
+//! | `summaries` | what was last found for a report | server |
 //! | `pieces` | the columns of segments | share |
 //! | `catalogs` | the nodes of catalogs, and the last vote | share |
 //! | `reconcile`, `rebuild` | nothing durable | share |
@@ -36,7 +37,9 @@ mod responses;
 mod rows;
 mod shared_log;
 mod standing;
+mod summaries;
 mod vote;
 
 pub use member::Member;
 pub use responses::ReplyTo;
+pub use summaries::{Changes, Reported};

@@ -1,6 +1,6 @@
 //! A member as a whole: its start, and the way of each input to the job that it concerns.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use crate::place::{Duty, Place};
 use crate::reconcile::Reconciler;
 use crate::responses::{Answer, ReplyTo, Responses, Ticket};
 use crate::rows::{self, Table};
+use crate::summaries::{Changes, Reported, Summaries, Summary};
 use crate::vote::{Amend, Voter};
 
 /// One server, as tasks on a [`Driver`]. The driver's own requests are those of rebuilds.
@@ -51,6 +52,9 @@ struct State {
     logs: RefCell<BTreeMap<VolumeId, Log>>,
     /// Those that the member must keep, and those of which it has something left.
     shares: RefCell<BTreeMap<(VolumeId, GroupId), Rc<Share>>>,
+    summaries: RefCell<Summaries>,
+    /// Whether the disk was in doubt when they were last brought up to date.
+    was_in_doubt: Cell<bool>,
     /// What has arrived while the records are being read. It is `None` afterwards.
     early: RefCell<Option<Vec<Input>>>,
 }
@@ -64,6 +68,8 @@ impl Member {
             host: Rc::new(Host::new(context, key, storage)),
             logs: RefCell::default(),
             shares: RefCell::default(),
+            summaries: RefCell::default(),
+            was_in_doubt: Cell::default(),
             early: RefCell::new(Some(Vec::new())),
         });
         context.spawn(state.clone().start()).detach();
@@ -103,31 +109,26 @@ impl Member {
         response
     }
 
-    /// What to tell the manager, or `None` until the records have been read.
+    /// What to tell the manager, or `None` until the records have been read. A debug build checks that no
+    /// change has been missed, so every simulation does.
     pub fn report(&self) -> Option<MemberReport> {
-        self.0.has_started().then(|| {
-            self.0.handle_damage();
-            self.0.report()
-        })
+        let mut report = self.0.report()?;
+        if cfg!(debug_assertions) {
+            self.0.assert_summaries_are_current();
+        }
+        (report.volumes).extend(self.0.summaries.borrow().statuses().cloned());
+        Some(report)
     }
 
-    /// The groups in which this server may lack writes that no commit has yet, and that so nothing rebuilds:
-    /// since a volume's last commit it has joined the group, or has ceased to speak for the log.
-    pub fn unsettled_groups(&self, report: &MemberReport) -> BTreeSet<GroupId> {
-        let server = self.0.host.standing.server();
-        let is_unsettled = |status: &VolumeStatus, group| {
-            let seated = self.0.share(status.volume, group)?.place.seated()?;
-            let volume = &seated.volume;
-            let has_joined = seated.seat().1.since > volume.share(group)?.epoch;
-            let is_mute = volume.log.seat_of(server?).is_some() && status.log.is_none();
-            Some(!volume.is_idle() && (has_joined || is_mute))
-        };
-        let mut groups = BTreeSet::new();
-        for status in &report.volumes {
-            let own = status.shares.iter().map(|it| it.group);
-            groups.extend(own.filter(|&it| is_unsettled(status, it) == Some(true)));
-        }
-        groups
+    /// The same without its volumes, and what has changed in those since the last call.
+    pub fn report_changes(&self) -> Option<(MemberReport, Changes)> {
+        let report = self.0.report()?;
+        Some((report, self.0.summaries.borrow_mut().take_changes()))
+    }
+
+    /// How often a volume has been looked at since the last call, for reports and for [`Self::promised`].
+    pub fn take_volume_reviews(&self) -> u64 {
+        std::mem::take(&mut self.0.summaries.borrow_mut().count)
     }
 
     /// Whether the key is the manager's, or one that a record names as a user's or a member's, or
@@ -139,23 +140,10 @@ impl Member {
 
     /// The sums of this server's quotas: the parts of its shares, and the bytes of its logs.
     pub fn promised(&self) -> (u64, u64) {
-        let host = &self.0.host;
-        let shares = self.0.shares.borrow();
-        let parts = shares.values().filter_map(|share| {
-            let seated = share.place.seated()?;
-            match seated.present_position() {
-                Some(_) => Some(seated.volume.share(share.place.group)?.quota_parts),
-                // The quota rises with the room of the present members, which get all new segments.
-                None => Some(share.place.stored_parts()),
-            }
-        });
-
-        let logs = host.records.volumes().into_iter().filter(|record| {
-            let seat = (host.standing.server()).and_then(|server| record.log.seat_of(server));
-            seat.is_some() && !record.is_deleted
-        });
-        let log_bytes = logs.map(|record| record.log.quota_bytes).sum();
-        (parts.fold(0, u64::saturating_add), log_bytes)
+        if self.0.has_started() {
+            self.0.summarize_stale();
+        }
+        self.0.summaries.borrow().promised()
     }
 
     /// The newest record of a volume, with those of its groups that the server has.
@@ -269,6 +257,7 @@ impl State {
         }
         if let Some(admission) = orders.admission {
             self.host.standing.admit(admission);
+            self.mark_all();
         }
         self.host.throttle.set(orders.rebuild_bytes_per_second);
     }
@@ -646,6 +635,7 @@ impl State {
 
     /// Opens the shares that the records give the member, and has all of the volume's reconciled.
     fn review_shares(self: &Rc<Self>, record: &Volume) {
+        self.host.stale.mark(record.id);
         for share in &record.shares {
             if matches!(Duty::of(&self.host, record.id, share.group), Duty::Keep(_)) {
                 self.open_share(record.id, share.group);
@@ -671,11 +661,13 @@ impl State {
             voter,
         });
         (self.shares.borrow_mut()).insert((volume, group), share.clone());
+        self.mark_with_heirs(volume);
 
         let this = self.clone();
         let life = async move {
             share.reconciler.run().await;
             this.shares.borrow_mut().remove(&(volume, group));
+            this.mark_with_heirs(volume);
         };
         self.host.context.spawn(life).detach();
     }
@@ -691,6 +683,7 @@ impl State {
     }
 
     fn with_log<T>(&self, volume: VolumeId, action: impl FnOnce(&mut Log) -> T) -> T {
+        self.host.stale.mark(volume);
         let mut logs = self.logs.borrow_mut();
         action(logs.get_mut(&volume).expect("every record has a log"))
     }
@@ -716,6 +709,7 @@ impl State {
                     let mut logs = self.logs.borrow_mut();
                     logs.entry(key.volume)
                         .and_modify(|log| log.note_damage(key));
+                    host.stale.mark(key.volume);
                 }
                 Some(Table::Vote | Table::Node) => {
                     let share = self.share(key.volume, GroupId(key.number as u32));
@@ -727,28 +721,103 @@ impl State {
         }
     }
 
-    fn report(&self) -> MemberReport {
-        let host = &self.host;
-        let mut volumes: Vec<_> = self.logs.borrow().keys().copied().collect();
+    /// Every volume of which the member has a record, or anything else.
+    fn volumes(&self) -> BTreeSet<VolumeId> {
+        let mut volumes = BTreeSet::from_iter(self.logs.borrow().keys().copied());
         volumes.extend(self.shares.borrow().keys().map(|&(volume, _)| volume));
-        volumes.sort();
-        volumes.dedup();
-        MemberReport {
+        volumes
+    }
+
+    fn mark_all(&self) {
+        (self.volumes().into_iter()).for_each(|id| self.host.stale.mark(id));
+    }
+
+    fn mark_with_heirs(&self, volume: VolumeId) {
+        let summaries = self.summaries.borrow();
+        (summaries.heirs_of(volume).chain([volume])).for_each(|id| self.host.stale.mark(id));
+    }
+
+    fn summarize_stale(&self) {
+        let is_in_doubt = self.host.storage.is_in_doubt();
+        if self.was_in_doubt.replace(is_in_doubt) != is_in_doubt {
+            self.mark_all();
+        }
+        for id in self.host.stale.take() {
+            self.summaries.borrow_mut().set(id, self.summarize(id));
+        }
+    }
+
+    fn assert_summaries_are_current(&self) {
+        for id in self.volumes() {
+            assert_eq!(self.summaries.borrow().get(id), self.summarize(id));
+        }
+    }
+
+    /// Brings the summaries up to date, and gives the rest of a report.
+    fn report(&self) -> Option<MemberReport> {
+        if !self.has_started() {
+            return None;
+        }
+        let host = &self.host;
+        self.handle_damage();
+        self.summarize_stale();
+        for id in self.summaries.borrow().with_shared_entries() {
+            self.with_log(id, |log| log.collect_due(host));
+        }
+        self.summarize_stale();
+        Some(MemberReport {
             incarnation: host.standing.incarnation(),
             is_admitted: host.standing.is_admitted(),
             position: host.standing.position(),
             sound_runs: host.standing.sound_runs(),
             promised: host.standing.promised(),
             deletions: host.records.deletions_digest(&host.key.public()),
-            volumes: (volumes.into_iter().filter_map(|id| self.status(id))).collect(),
+            volumes: Vec::new(),
             counters: *host.counters.borrow(),
+        })
+    }
+
+    fn summarize(&self, volume: VolumeId) -> Summary {
+        let (record, shares) = (self.host.records.volume(volume), self.shares_of(volume));
+        let promised_parts = shares.iter().filter_map(|share| {
+            let seated = share.place.seated()?;
+            match seated.present_position() {
+                Some(_) => Some(seated.volume.share(share.place.group)?.quota_parts),
+                // The quota rises with the room of the present members, which get all new segments.
+                None => Some(share.place.stored_parts()),
+            }
+        });
+        let live = record.as_deref().filter(|it| !it.is_deleted);
+        let seat = |it: &Volume| it.log.seat_of(self.host.standing.server()?);
+        let seated_log = live.filter(|it| seat(it).is_some()).map(|it| &it.log);
+
+        let reported = self.status(volume, &shares).map(|status| {
+            let is_mute = seated_log.is_some() && status.log.is_none();
+            let unsettled = shares.iter().filter_map(|share| {
+                let (seated, group) = (share.place.seated()?, share.place.group);
+                let has_joined = seated.seat().1.since > seated.volume.share(group)?.epoch;
+                (!seated.volume.is_idle() && (has_joined || is_mute)).then_some(group)
+            });
+            Reported {
+                status,
+                unsettled_groups: unsettled.collect(),
+            }
+        });
+        let ancestors = record.iter().flat_map(|it| it.ancestors());
+        Summary {
+            promised_parts: promised_parts.fold(0, u64::saturating_add),
+            promised_log_bytes: seated_log.map_or(0, |it| it.quota_bytes),
+            ancestors: ancestors.map(|it| it.volume).collect(),
+            has_shared_entries: live.is_some_and(|it| it.log.sharing.is_some())
+                && self.logs.borrow()[&volume].used_bytes() > 0,
+            reported,
         }
     }
 
     /// The status of a volume that concerns the server. Pieces whose record is lost are reported under
     /// revision 0, so that the manager sends one.
-    fn status(&self, volume: VolumeId) -> Option<VolumeStatus> {
-        let (host, shares) = (&self.host, self.shares_of(volume));
+    fn status(&self, volume: VolumeId, shares: &[Rc<Share>]) -> Option<VolumeStatus> {
+        let host = &self.host;
         let mut status = VolumeStatus {
             volume,
             revision: host.records.durable_revision(volume),
@@ -757,14 +826,12 @@ impl State {
             shares: (shares.iter().filter_map(|share| share.reconciler.status())).collect(),
         };
         let Some(record) = host.records.volume(volume) else {
-            return Some(status);
+            return (!shares.is_empty()).then_some(status);
         };
 
-        self.with_log(volume, |log| {
-            log.collect_due(host);
-            status.log = log.is_sound(host, &record).then_some(record.log.id);
-            status.log_bytes = log.used_bytes();
-        });
+        let log = &self.logs.borrow()[&volume];
+        status.log = log.is_sound(host, &record).then_some(record.log.id);
+        status.log_bytes = log.used_bytes();
         let may_be_in_log = !record.is_deleted
             && (host.standing.server()).is_none_or(|server| record.log.seat_of(server).is_some());
         // A manager that has forgotten a clone must hear of it from those who would free its blocks.

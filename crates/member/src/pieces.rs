@@ -145,7 +145,7 @@ impl Pieces {
         let descriptor = checked.descriptor;
 
         // The first descriptor stays, or a later Put could take away what a certificate vouches for.
-        mutant!(put_overwrites => host.storage.free_parts(segment, Parts::first(Parts::MAX)));
+        mutant!(put_overwrites => self.place.free_parts(segment, Parts::first(Parts::MAX)));
         match host.storage.piece(segment) {
             Some(piece) if piece.descriptor != descriptor => {
                 call.convict(Misbehaviour::InconsistentWrite);
@@ -159,7 +159,7 @@ impl Pieces {
         if !lacking.is_empty() {
             let parts = (0..).zip(checked.parts);
             let parts = parts.filter(|&(part, _)| lacking.contains(part)).collect();
-            let written = host.storage.write_parts(segment, descriptor, column, parts);
+            let written = self.place.write_parts(segment, (descriptor, column), parts);
             if !mutant!(receipts_unsynced) {
                 written.await.map_err(|_| Refusal::OverQuota)?;
             }
@@ -186,7 +186,7 @@ impl Pieces {
         {
             let is_kept = kept.binary_search(&segment).is_ok() && !mutant!(frees_noticed);
             if !is_kept && !self.is_claimed(segment) {
-                host.storage.free_parts(segment, piece.held);
+                self.place.free_parts(segment, piece.held);
             }
             after = segment;
             host.prompt_pace.spend(1).await;

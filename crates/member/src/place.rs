@@ -3,13 +3,15 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use stonework_catalog::Catalogs;
 use stonework_map::{
-    Credentials, Demands, Epoch, Group, GroupId, Mark, Position, Seat, SegmentId, Verified, Volume,
-    VolumeId,
+    Credentials, Demands, Digest, Epoch, Group, GroupId, Mark, Parts, Position, Seat, SegmentId,
+    Verified, Volume, VolumeId,
 };
+use stonework_seal::PartImage;
 use stonework_segment::Segments;
-use stonework_storage::Piece;
+use stonework_storage::{Full, Piece};
 use stonework_task::{Session, Signal};
 use stonework_wire::Refusal;
 
@@ -147,6 +149,27 @@ impl Place {
         pieces.retain(|&(segment, _)| segment > after && self.owns(segment));
         pieces.truncate(limit);
         pieces
+    }
+
+    /// Has the share's status looked at again for the next report.
+    pub fn note_change(&self) {
+        self.host.stale.mark(self.volume);
+    }
+
+    pub fn write_parts(
+        &self,
+        segment: SegmentId,
+        (descriptor, column): (Digest, u8),
+        parts: Vec<(u8, PartImage)>,
+    ) -> impl Future<Output = Result<(), Full>> {
+        let written = (self.host.storage).write_parts(segment, descriptor, column, parts);
+        self.note_change();
+        written.inspect(|_| self.note_change())
+    }
+
+    pub fn free_parts(&self, segment: SegmentId, parts: Parts) {
+        self.host.storage.free_parts(segment, parts);
+        self.note_change();
     }
 
     pub fn stored_parts(&self) -> u64 {

@@ -61,11 +61,15 @@ impl Rebuilder {
             None => lacks.remove(&segment),
         };
         (self.lacking_parts).update(|sum| sum + parts(lack) - parts(before));
+        if parts(lack) != parts(before) {
+            self.place.note_change();
+        }
     }
 
     pub fn clear(&self) {
         self.lacks.take();
         self.lacking_parts.set(0);
+        self.place.note_change();
     }
 
     pub fn lacking_parts(&self) -> u64 {
@@ -155,7 +159,7 @@ impl Rebuilder {
         // When the claim ends, reconciliation looks at the segment again.
         let _claim = self.pieces.claim(segment)?;
         let descriptor = lack.line.descriptor;
-        let written = (host.storage).write_parts(segment, descriptor, column, images);
+        let written = (self.place).write_parts(segment, (descriptor, column), images);
         written.await.ok()?;
 
         (host.damaged).retain(segment, host.damaged.of(segment).without(parts));

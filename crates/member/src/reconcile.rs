@@ -106,14 +106,14 @@ impl Reconciler {
 
     pub fn handle_damaged_part(&self, segment: SegmentId, part: u8) {
         self.place.host.damaged.insert(segment, part);
-        self.whole_at.take();
+        self.set_whole_at(Default::default());
         self.pieces.mark_unreconciled(segment);
     }
 
     /// Gives up a vote or a node. The next sweep fetches the node again, if any catalog needs it.
     pub fn handle_damaged_row(&self, key: Key) {
         self.place.host.storage.apply(vec![rows::remove(key)]);
-        self.whole_at.take();
+        self.set_whole_at(Default::default());
         self.must_sweep.set(true);
         self.place.changed.notify();
     }
@@ -134,6 +134,11 @@ impl Reconciler {
             lacking_parts: self.rebuilder.lacking_parts(),
             stored_parts: self.place.stored_parts(),
         })
+    }
+
+    fn set_whole_at(&self, whole_at: (u64, Position)) {
+        self.whole_at.set(whole_at);
+        self.place.note_change();
     }
 
     async fn reconcile(&self) {
@@ -212,7 +217,7 @@ impl Reconciler {
             && self.pieces.next_unreconciled().is_none()
             && !self.must_sweep.get()
         {
-            self.whole_at.set((record.revision, position));
+            self.set_whole_at((record.revision, position));
         }
         Ok(next_scan.saturating_sub(host.context.now()))
     }
@@ -227,7 +232,7 @@ impl Reconciler {
         let (record, position) = (&seated.volume, seated.present_position());
         // A former member that takes its seat back has missed the segments in between.
         if progress.take_if(|it| it.position != position).is_some() {
-            self.whole_at.take();
+            self.set_whole_at(Default::default());
         }
         let is_current = |progress: &Progress| progress.record.revision == record.revision;
 
@@ -377,7 +382,7 @@ impl Reconciler {
                 .map_or_else(Parts::default, |line| line.live);
             let dead = piece.held.without(kept);
             if !dead.is_empty() {
-                storage.free_parts(segment, dead);
+                self.place.free_parts(segment, dead);
             }
             lacking = lacking.without(piece.held.without(dead));
         }
@@ -430,7 +435,7 @@ impl Reconciler {
     async fn discard(&self) -> bool {
         let host = &self.place.host;
         self.rebuilder.clear();
-        self.whole_at.take();
+        self.set_whole_at(Default::default());
         host.storage.sync().await;
 
         let turn = self.catalogs.turn().await;
@@ -446,7 +451,7 @@ impl Reconciler {
                 return true;
             }
             for &(segment, piece) in &page {
-                host.storage.free_parts(segment, piece.held);
+                self.place.free_parts(segment, piece.held);
             }
             host.prompt_pace.spend(page.len()).await;
         }

@@ -16,6 +16,7 @@ use stonework_storage::{Change, Key, Storage};
 use stonework_task::Context;
 
 use crate::rows::{self, SERVER, Table};
+use crate::summaries::Stale;
 
 /// The rows that a starting server reads side by side.
 const LOAD_WINDOW: usize = 64;
@@ -28,6 +29,7 @@ struct Kept {
 pub struct Records {
     context: Context,
     storage: Rc<dyn Storage>,
+    stale: Stale,
     volumes: RefCell<BTreeMap<VolumeId, Kept>>,
     groups: RefCell<BTreeMap<GroupId, Verified<Group>>>,
     /// Only those for a revision above the record's, since a restored manager prefers a record.
@@ -38,10 +40,11 @@ pub struct Records {
 }
 
 impl Records {
-    pub fn new(context: &Context, storage: &Rc<dyn Storage>) -> Self {
+    pub fn new(context: &Context, storage: &Rc<dyn Storage>, stale: &Stale) -> Self {
         Self {
             context: context.clone(),
             storage: storage.clone(),
+            stale: stale.clone(),
             volumes: RefCell::default(),
             groups: RefCell::default(),
             proposals: RefCell::default(),
@@ -160,10 +163,11 @@ impl Records {
         self.storage.apply(batch);
 
         let durable_revision = self.insert_volume(record);
-        let durable = self.storage.sync();
+        let (durable, stale) = (self.storage.sync(), self.stale.clone());
         let note = async move {
             durable.await;
             durable_revision.update(|known| known.max(revision));
+            stale.mark(id);
         };
         self.context.spawn(note).detach();
     }
