@@ -40,7 +40,7 @@ impl LogPlan {
 
 /// The same record under the next revision, for changes of size, limits, shares or pins.
 ///
-/// Quotas may fall, and shares may go, only in a record that [`commit`] makes.
+/// Quotas may fall, and shares may go, only in a record that [`commit`] makes, or by [`regroup`].
 pub fn copy(volume: &Volume) -> Volume {
     Volume {
         revision: volume.revision + 1,
@@ -68,6 +68,26 @@ pub fn spread(volume: &Volume, groups: &[&Group]) -> Option<Volume> {
         });
     }
     Some(next)
+}
+
+/// Whether the volume has nothing on its groups, and nobody may store anything there.
+pub fn may_regroup(volume: &Volume) -> bool {
+    volume.is_idle()
+        && volume.log.quota_bytes == 0
+        && volume.shares.iter().all(|it| it.quota_parts == 0)
+        && volume.view.catalogs.is_empty()
+        && volume.pins.is_empty()
+        && !volume.is_deleted
+}
+
+/// Gives a volume that [may have them](may_regroup) these groups in place of its own.
+pub fn regroup(volume: &Volume, groups: &[&Group]) -> Volume {
+    assert!(may_regroup(volume));
+    let without_groups = Volume {
+        shares: Vec::new(),
+        ..volume.clone()
+    };
+    spread(&without_groups, groups).expect("a volume has a group")
 }
 
 /// Whether a host may have used the log. The steward writes no entry and answers no guest, so a log that it has

@@ -77,6 +77,22 @@ impl Introductions {
         self.0.insert(id, Introduction::Done);
     }
 
+    pub(crate) fn is_done(&self, id: VolumeId) -> bool {
+        matches!(self.0.get(&id), Some(Introduction::Done))
+    }
+
+    /// The volume has got other groups.
+    pub(crate) fn begin_again(
+        &mut self,
+        registry: &Registry,
+        commands: &mut Vec<StewardCommand>,
+        id: VolumeId,
+        now: Instant,
+    ) {
+        self.0.remove(&id);
+        self.pursue(registry, commands, id, now);
+    }
+
     /// Has the volume introduced, unless that is done. Returns when the attempt under way began.
     fn pursue(
         &mut self,

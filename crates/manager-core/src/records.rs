@@ -46,6 +46,7 @@ use crate::long_polls::Link;
 use crate::new_volumes::Introductions;
 use crate::quotas::{self, Quotas};
 use crate::registry::Registry;
+use crate::regrouping::{self, Regroupings};
 use crate::spreading;
 use crate::steward::StewardCommand;
 use crate::upkeep::Upkeep;
@@ -197,6 +198,7 @@ pub(crate) struct Records {
     /// The checks have been begun up to this volume.
     checked_through: VolumeId,
     pub(crate) introductions: Introductions,
+    pub(crate) regroupings: Regroupings,
 }
 
 impl Records {
@@ -381,6 +383,7 @@ impl Records {
         if let Some(next) = (parts.loss_of_members(id))
             .or_else(|| parts.registry.change_of_pins(id, &work.noticed))
             .or_else(|| parts.spreading(id))
+            .or_else(|| self.regroupings.next_record(parts.registry, id))
         {
             work.stage = parts.propose(next, Cause::Other, None);
             return;
@@ -494,10 +497,13 @@ impl Records {
         } else if old.log.id != new.log.id && new.log.quota_bytes > 0 {
             self.shared_at.insert(id, parts.liveness.now());
         }
+        if old.shares.iter().any(|it| new.share(it.group).is_none()) {
+            (self.introductions).begin_again(registry, parts.commands, id, parts.liveness.now());
+        }
         if new.is_deleted {
             parts.liveness.note_deletion(id);
         }
-        parts.upkeep.handle_record(&old, new);
+        parts.upkeep.handle_record(&old, new, parts.liveness.now());
     }
 
     /// The log of the record of this revision has been asked what it knows.
@@ -665,7 +671,8 @@ impl Parts<'_> {
             || !entry.proposed_space.is_empty();
         (has_cause || *next != next::copy(&entry.record))
             && next.size_bytes <= entry.size_bytes
-            && next.shares.iter().all(|it| groups.contains(&it.group))
+            && (next.shares.iter().all(|it| groups.contains(&it.group))
+                || regrouping::explains(registry, next))
             && (next.name == entry.record.name || next.name == entry.name || next.is_remnant())
             && next.grants.fenced.iter().all(has_ended)
             && entry.explains_snapshots(next)

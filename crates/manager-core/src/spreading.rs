@@ -30,11 +30,13 @@ pub(crate) fn next_record(
         return None;
     }
 
-    let is_ready = |group: &&Group| {
-        let ready =
-            members(group).filter(|&it| liveness[it].is_up() && heartbeats.has_group(it, group.id));
-        ready.count() >= group.code.quorum() || mutant!(spreads_at_once)
-    };
     let wanted = entry.wanted_groups.iter().map(|&it| registry.group(it));
-    next::spread(&entry.record, &Vec::from_iter(wanted.filter(is_ready)))
+    let ready = wanted.filter(|it| is_ready(liveness, heartbeats, it));
+    next::spread(&entry.record, &Vec::from_iter(ready))
+}
+
+pub(crate) fn is_ready(liveness: &Liveness, heartbeats: &Heartbeats, group: &Group) -> bool {
+    let ready =
+        members(group).filter(|&it| liveness[it].is_up() && heartbeats.has_group(it, group.id));
+    ready.count() >= group.code.quorum() || mutant!(spreads_at_once)
 }

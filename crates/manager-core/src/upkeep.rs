@@ -3,11 +3,13 @@
 //!
 //! Nothing repairs a log, or a segment that no commit has. So after any trouble the holder is told to
 //! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
-//! demands come at doubling intervals, unless an admin is waiting.
+//! demands come at doubling intervals, unless an admin is waiting. Only [a few](crate::retirements) are
+//! outstanding at a time.
 //!
 //! The steward closes the logs that no holder will: a shared one, that of a detached volume,
 //! and that of a holder
-//! which is silent, or deaf to a demand. Time counts against a holder only while a close could succeed.
+//! which is silent, or deaf to a demand. Time counts against a holder only from the demand, while a close
+//! could succeed, and while the manager answers its commits in time.
 //! A correct holder loses only time by it, since it opens the volume again.
 //!
 //! A close that is interrupted begins again from nothing, and on slow disks it can outlast any fixed limit.
@@ -29,6 +31,7 @@ use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
 use crate::quotas::{self, Quotas};
 use crate::registry::{Intent, Registry};
+use crate::retirements::{Candidate, MAX_WINDOW, Retirements, Urgency};
 use crate::rota::Rota;
 use crate::settings::Settings;
 use crate::steward::StewardCommand;
@@ -72,6 +75,16 @@ const MAX_FLATTENINGS: usize = 4;
 
 /// A flattening that has come no further, for lack of room or of servers, is tried again after this long.
 const FLATTENING_PAUSE: Duration = Duration::from_secs(5);
+
+/// Why a log is retired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// Its size, its age, the volume's quotas, or the groups from which the volume inherits.
+    Housekeeping,
+    /// One of the volume's servers has been away, or is to leave.
+    Trouble,
+    MuteMember,
+}
 
 /// What a holder may still owe after it has got a new log.
 #[derive(Clone, Copy)]
@@ -139,6 +152,10 @@ impl Watch {
     /// The holder's time starts anew, should it get the volume back from a steward that is stuck.
     fn note_stall(&mut self) {
         self.stalls = self.stalls.saturating_add(1);
+        self.restart_deadlines();
+    }
+
+    fn restart_deadlines(&mut self) {
         (self.owing_since, self.debt, self.owed_pin) = (None, None, None);
     }
 }
@@ -163,6 +180,7 @@ pub(crate) struct Upkeep {
     holder_grace: Duration,
     watches: BTreeMap<VolumeId, Watch>,
     settling: BTreeMap<VolumeId, Settling>,
+    retirements: Retirements,
     /// The volumes that should not wait for the next review of all.
     due: BTreeSet<VolumeId>,
     is_review_due: bool,
@@ -184,6 +202,7 @@ impl Upkeep {
             holder_grace: settings.holder_grace,
             watches: BTreeMap::new(),
             settling: BTreeMap::new(),
+            retirements: Retirements::default(),
             due: BTreeSet::new(),
             is_review_due: false,
             reviews_per_tick: settings.reviews_per_tick,
@@ -198,6 +217,7 @@ impl Upkeep {
 
     /// Has the next few volumes reviewed in this turn, and those that are awaited.
     pub(crate) fn review_more(&mut self, registry: &Registry, liveness: &Liveness) {
+        self.retirements.tick(liveness.now());
         let next = (self.all_rota).next(registry.kept_volumes(), self.reviews_per_tick);
         self.due.extend(next);
         for (&server, entry) in registry.servers.iter() {
@@ -230,14 +250,24 @@ impl Upkeep {
         self.watch(volume).silent_since = None;
     }
 
+    /// The holder's commit has waited for the manager in vain, behind nothing of its own.
+    pub(crate) fn excuse_holder(&mut self, volume: VolumeId) {
+        mutant!(load_deposes_holders => return);
+        self.watch(volume).restart_deadlines();
+    }
+
     /// The volume's closer cannot finish, so the steward is to take its place at once.
     pub(crate) fn call_steward(&mut self, volume: VolumeId) {
         self.watch(volume).needs_steward = true;
         self.due.insert(volume);
     }
 
-    pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
+    pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume, now: Instant) {
+        if old.log.id != new.log.id {
+            self.retirements.handle_new_log(new.id, now);
+        }
         if new.is_deleted {
+            self.retirements.forget(new.id);
             self.answered_at.remove(&new.id);
             self.inherited_at.remove(&new.id);
             self.watches.remove(&new.id);
@@ -367,14 +397,7 @@ impl Upkeep {
             } else {
                 self.awaited.remove(&id);
             }
-            // A recovering manager may lack a volume's attachments, so it only gives sharers their next log.
-            let has_sharers =
-                entry.record.log.sharing.is_some() && registry.writers(id).next().is_some();
-            if !(registry.is_current() || has_sharers)
-                || is_gone
-                || entry.needs_relearning
-                || entry.needs_fence
-            {
+            if !may_be_kept_up(registry, id) {
                 continue;
             }
             if !entry.wanted_groups.is_empty() {
@@ -388,24 +411,76 @@ impl Upkeep {
             self.review_closer(placer, watchers, id, commands);
             if placer.without_lost_members(registry.volume(id)).is_some() {
                 registry.want_record(id);
-            } else if self.should_retire(placer, id) {
-                registry.want_new_log(id);
+            } else if self.retirements.is_waiting(id) {
+                (self.retirements).enqueue(id, candidate(placer, watchers, id));
+            } else if !registry.volumes[&id].is_retiring() {
+                // A recovery may have replaced the log of which something was demanded.
+                self.retirements.forget(id);
+                match self.reason_to_retire(placer, id) {
+                    // Sharers go on until the steward begins, and its closes have a limit of their own.
+                    Some(reason) if registry.volume(id).log.sharing.is_some() => {
+                        self.retire(registry, id, reason, liveness.now())
+                    }
+                    Some(_) => (self.retirements).enqueue(id, candidate(placer, watchers, id)),
+                    None => {}
+                }
             }
         }
+        self.make_demands(registry, liveness, watchers, quotas);
+    }
+
+    /// Retires the logs whose turn it is, if that is still called for.
+    fn make_demands(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        watchers: &Watchers,
+        quotas: &Quotas,
+    ) {
+        for _ in 0..MAX_WINDOW {
+            let (Some(id), now) = (self.retirements.next(), liveness.now()) else {
+                return;
+            };
+            let placer = LogPlacer {
+                registry,
+                liveness,
+                quotas,
+            };
+            let is_ready = may_be_kept_up(registry, id)
+                && placer.without_lost_members(registry.volume(id)).is_none();
+            let reason = is_ready.then(|| self.reason_to_retire(placer, id));
+            let Some(reason) = reason.flatten() else {
+                self.retirements.forget(id);
+                continue;
+            };
+            if (self.retirements).demand(id, candidate(placer, watchers, id), now) {
+                self.retire(registry, id, reason, now);
+            }
+        }
+    }
+
+    fn retire(&mut self, registry: &mut Registry, id: VolumeId, reason: Reason, now: Instant) {
+        if reason != Reason::Housekeeping {
+            let watch = self.watch(id);
+            watch.retired_at = Some(now);
+            watch.mute_logs =
+                (watch.mute_logs).saturating_add((reason == Reason::MuteMember).into());
+        }
+        registry.want_new_log(id);
     }
 
     fn watch(&mut self, volume: VolumeId) -> &mut Watch {
         self.watches.entry(volume).or_default()
     }
 
-    fn should_retire(&mut self, placer: LogPlacer, id: VolumeId) -> bool {
+    fn reason_to_retire(&mut self, placer: LogPlacer, id: VolumeId) -> Option<Reason> {
         let (entry, now) = (&placer.registry.volumes[&id], placer.liveness.now());
         let volume: &Volume = &entry.record;
         if entry.is_retiring()
             || volume.log.is_fenced
             || placer.liveness.expects_servers(placer.registry)
         {
-            return false;
+            return None;
         }
         if placer
             .quotas
@@ -415,7 +490,7 @@ impl Upkeep {
             || self.is_old_shared_log(placer, volume)
             || (self.inherited_at.get(&id)).is_some_and(|it| it.1 > volume.revision)
         {
-            return placer.can_be_replaced(volume);
+            return (placer.can_be_replaced(volume)).then_some(Reason::Housekeeping);
         }
 
         let patience = if volume.is_idle() {
@@ -429,7 +504,7 @@ impl Upkeep {
             || placer.can_be_spread(volume)
             || placer.is_too_small(volume);
         if !is_troubled && !placer.has_mute_member(volume) {
-            return false;
+            return None;
         }
 
         let watch = self.watch(id);
@@ -444,12 +519,11 @@ impl Upkeep {
         };
         let pause = (FIRST_PAUSE * (1 << doublings.min(16))).min(LONGEST_PAUSE);
         let is_due = age >= pause || placer.liveness.is_checked_since(watch.retired_at);
-        if !is_due || !placer.can_be_replaced(volume) {
-            return false;
-        }
-        watch.retired_at = Some(now);
-        watch.mute_logs = watch.mute_logs.saturating_add((!is_troubled).into());
-        true
+        let reason = match is_troubled {
+            true => Reason::Trouble,
+            false => Reason::MuteMember,
+        };
+        (is_due && placer.can_be_replaced(volume)).then_some(reason)
     }
 
     /// One member's word will do, since a dead writer may have reached only one. So a liar can cause a close,
@@ -637,6 +711,32 @@ impl Upkeep {
                 || watch
                     .owing_since
                     .is_some_and(|since| now - since > patience))
+    }
+}
+
+/// A recovering manager may lack a volume's attachments, so it only gives sharers their next log.
+fn may_be_kept_up(registry: &Registry, id: VolumeId) -> bool {
+    let entry = &registry.volumes[&id];
+    let has_sharers = entry.record.log.sharing.is_some() && registry.writers(id).next().is_some();
+    let is_gone = entry.record.is_deleted || entry.needs_deletion();
+    (registry.is_current() || has_sharers)
+        && !(is_gone || entry.needs_relearning || entry.needs_fence)
+}
+
+fn candidate(placer: LogPlacer, watchers: &Watchers, id: VolumeId) -> Candidate {
+    let (volume, now) = (placer.registry.volume(id), placer.liveness.now());
+    let speakers = match mutant!(demands_in_any_order) {
+        true => 0,
+        false => placer.speakers(volume),
+    };
+    Candidate {
+        urgency: match volume.is_idle() {
+            _ if placer.quotas.is_pressed(id) => Urgency::Pressed,
+            true => Urgency::Idle(speakers),
+            false => Urgency::Held(speakers),
+        },
+        host: volume.user.map(|it| it.key),
+        is_in_touch: (placer.registry.holder(id)).is_some_and(|it| watchers.is_up(it, now)),
     }
 }
 

@@ -153,7 +153,8 @@ enum Command {
 #[derive(Args)]
 pub struct PlacementArguments {
     /// The gateway or library client that will use the volume. In a large cluster, the volume
-    /// then shares the servers of that node's other volumes
+    /// then shares the servers of that node's other volumes. One that is attached while it is
+    /// empty does so anyway
     #[arg(long, value_name = "NODE")]
     near: Option<String>,
     /// The size that the volume may reach. It gets the servers for that at once, and not as it grows

@@ -5,8 +5,8 @@ use std::process::{Command, Output};
 
 use serde_json::Value;
 
-/// Dropping it stops the nodes.
-struct Fleet(tempfile::TempDir);
+/// With what `fleet up` has printed. Dropping it stops the nodes.
+struct Fleet(tempfile::TempDir, Value);
 
 fn lab(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_stonework-lab"));
@@ -29,8 +29,8 @@ fn printed(output: &Output) -> String {
 
 impl Fleet {
     fn up(shape: &str) -> Self {
-        let (fleet, network) = (
-            Self(tempfile::tempdir().unwrap()),
+        let (mut fleet, network) = (
+            Self(tempfile::tempdir().unwrap(), Value::Null),
             rand::random::<[u8; 2]>(),
         );
         std::fs::create_dir(fleet.file("crashes")).unwrap();
@@ -42,7 +42,7 @@ impl Fleet {
             hosts.join(" ")
         ));
         std::fs::write(fleet.file("plan.toml"), plan).unwrap();
-        fleet.passes("up --plan plan.toml --dir nodes");
+        fleet.1 = serde_json::from_str(&fleet.passes("up --plan plan.toml --dir nodes")).unwrap();
         fleet
     }
 
@@ -104,6 +104,14 @@ fn a_sparse_fleet_answers_rightly_while_its_domains_are_restarted_in_turn() {
 
     let log = std::fs::read_to_string(fleet.file("nodes/manager.log")).unwrap();
     assert!(log.matches("a server is up").count() > 12, "{log}");
+}
+
+#[test]
+fn volumes_that_are_attached_only_later_end_up_on_few_groups_for_each_host() {
+    let fleet = Fleet::up("--servers 36 --clients 100 --sparse --capacity-gib 2");
+    let groups = fleet.1["groups_per_client"].as_f64().unwrap();
+    assert!(groups < 8.0, "{groups}");
+    fleet.passes("run --plan plan.toml --dir nodes --sample 2 --steps calm=1@200");
 }
 
 #[test]

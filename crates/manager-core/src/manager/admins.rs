@@ -2,7 +2,7 @@
 
 use stonework_control::message::{AdminRequest, Reply, Response, Stamp};
 use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret};
-use stonework_map::PublicKey;
+use stonework_map::{Access, PublicKey};
 
 use super::Manager;
 use crate::audit::{act_as, audit, count_lines};
@@ -153,7 +153,12 @@ impl Manager {
                 force,
             } => {
                 let kind = attachments::Kind::Plain(access);
-                attachments::attach(registry, &self.watchers, &volume, node, kind, force)?;
+                let id = attachments::attach(registry, &self.watchers, &volume, node, kind, force)?;
+                if access == Access::Exclusive {
+                    let (servers, records) = ((&*liveness, &self.heartbeats), &mut self.records);
+                    let placing = (planner, &records.introductions);
+                    records.regroupings.plan(registry, servers, placing, id);
+                }
                 return self.show_volume(&volume);
             }
             AttachStandby {

@@ -34,7 +34,7 @@ impl Manager {
     ) {
         let held = if self.vote_checks.takes(&self.registry, volume, &ticket) {
             let present = self.registry.credentials(volume);
-            Held::Votes(self.vote_checks.begin(present, ticket), awaited)
+            Held::Votes(self.vote_checks.begin(present, ticket), volume, awaited)
         } else {
             self.records.submit(volume, ticket);
             Held::Record(volume, awaited)
@@ -61,6 +61,18 @@ impl Manager {
                 && self.records.has_stalled(volume, self.liveness.now())
     }
 
+    /// A commit that the manager has left waiting must not count against its holder. But a liar could make its
+    /// own commits late, by a queue of petitions that each get a record. So this holds only if there was none.
+    pub(super) fn note_lateness(&mut self, volume: VolumeId, awaited: Awaited) {
+        let record = self.registry.volume(volume);
+        if let Awaited::Petition { key, commit_at, .. } = awaited
+            && commit_at == Some(record.revision)
+            && record.is_used_by(&key)
+        {
+            self.upkeep.excuse_holder(volume);
+        }
+    }
+
     pub(super) fn respond_after_record(
         &mut self,
         link: Link,
@@ -68,12 +80,16 @@ impl Manager {
         awaited: Awaited,
     ) -> Response {
         let is_late = self.records.withdraw(volume, Sender::Link(link));
+        if is_late {
+            self.note_lateness(volume, awaited);
+        }
         match awaited {
             Awaited::Change(snapshot) => Ok(Reply::Volume(self.views().subject(volume, snapshot))),
             Awaited::Petition {
                 key,
                 attachment,
                 is_refresh,
+                ..
             } => {
                 self.check_attached(attachment, volume, &key)?;
                 if is_late && !is_refresh || self.registry.volumes[&volume].needs_relearning {
@@ -201,6 +217,8 @@ impl Manager {
                 // The sender of a `Retire` must hear at once that a manager runs, or it reads past its doubts.
                 let is_refresh =
                     matches!(petition, Petition::Refresh | Petition::Retire(_)) || is_snapshots;
+                let is_commit = matches!(petition, Petition::Commit(_)) && !is_refresh;
+                let commit_at = is_commit.then_some(self.registry.volume(volume).revision);
                 let petition = (!is_refresh).then_some((attachment, petition));
                 (
                     volume,
@@ -209,6 +227,7 @@ impl Manager {
                         key,
                         attachment,
                         is_refresh,
+                        commit_at,
                     },
                 )
             }
@@ -224,6 +243,7 @@ impl Manager {
                         key,
                         attachment,
                         is_refresh,
+                        commit_at: None,
                     },
                 )
             }

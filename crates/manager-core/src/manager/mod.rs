@@ -79,7 +79,7 @@ enum Held {
     /// One that has a ticket for the volume's next records.
     Record(VolumeId, Awaited),
     /// A commit that gets such a ticket once its votes are checked.
-    Votes(CheckId, Awaited),
+    Votes(CheckId, VolumeId, Awaited),
 }
 
 /// What is answered once a volume's records are made.
@@ -89,6 +89,8 @@ enum Awaited {
         key: PublicKey,
         attachment: AttachmentId,
         is_refresh: bool,
+        /// For a commit, the revision that the volume had when it came.
+        commit_at: Option<u64>,
     },
     Find {
         key: PublicKey,
@@ -303,7 +305,7 @@ impl Manager {
         self.vote_checks.end(&check);
         if let Sender::Link(link) = check.ticket.sender
             && let Some(held) = self.polls.held_mut(link)
-            && let Held::Votes(id, awaited) = *held
+            && let Held::Votes(id, _, awaited) = *held
             && id == check.id
         {
             *held = Held::Record(check.volume(), awaited);
@@ -339,11 +341,12 @@ impl Manager {
                 Held::Heartbeat(server) => self.respond_to_report(server, link),
                 Held::Watch(node) => self.respond_to_watch(&node),
                 Held::Record(volume, awaited) => self.respond_after_record(link, volume, awaited),
-                Held::Votes(..) => Err(Refusal::new(
-                    RefusalKind::Unavailable,
-                    "the manager is overloaded",
-                )
-                .hint("give its machine more cores")),
+                Held::Votes(_, volume, awaited) => {
+                    self.note_lateness(volume, awaited);
+                    let message = "the manager is overloaded";
+                    Err(Refusal::new(RefusalKind::Unavailable, message)
+                        .hint("give its machine more cores"))
+                }
                 Held::Doubted(key, ref request)
                     if let Err(refusal) = self.check_undoubted(key, request) =>
                 {

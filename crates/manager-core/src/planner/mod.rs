@@ -14,6 +14,7 @@ mod joiners;
 mod moves;
 pub(crate) mod placement;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::Refusal;
@@ -48,6 +49,9 @@ pub(crate) struct Planner {
     /// As of the last plan.
     space: SpaceModel,
     memory: Memory,
+    /// The volumes that have more groups than their sizes call for, only because the fleet had few volumes when
+    /// they were created. A record does not tell those from one that was given its groups to grow into.
+    finely_cut: BTreeSet<VolumeId>,
 }
 
 impl Planner {
@@ -60,6 +64,7 @@ impl Planner {
             measured_servers: 0,
             space: SpaceModel::default(),
             memory: Memory::new(now),
+            finely_cut: BTreeSet::new(),
         }
     }
 
@@ -123,16 +128,47 @@ impl Planner {
         if let Some(groups) = &registry.overrides.groups {
             return Ok(groups.clone());
         }
-        // Measuring a fleet takes milliseconds, and its last plan is at most a few seconds old.
-        let is_outdated = self.plan_at.is_some() || self.measured_servers != registry.servers.len();
-        if registry.servers.len() <= MAX_SMALL_CLUSTER || is_outdated {
-            self.space = capacity::measure(registry, liveness);
-        }
+        self.measure_if_outdated(registry, liveness);
         Placer::new(registry, liveness, &self.space, code).place(
             size_bytes,
             nearby,
             self.settings.shards_per_server,
         )
+    }
+
+    /// A volume that has no plan to grow has been created with so many groups.
+    pub(crate) fn note_groups(&mut self, id: VolumeId, size_bytes: u64, groups: usize) {
+        if groups > placement::fleet_list_length(size_bytes, None) {
+            self.finely_cut.insert(id);
+        }
+    }
+
+    /// In a fleet, groups of the pool in place of the volume's own, of which those in `nearby` are preferred.
+    /// `planned` has the groups to which other volumes are on their way.
+    pub(crate) fn place_again(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        id: VolumeId,
+        nearby: &[GroupId],
+        planned: &BTreeMap<VolumeId, Vec<GroupId>>,
+    ) -> Option<Vec<GroupId>> {
+        let may_have_fewer = self.finely_cut.remove(&id);
+        if !placement::is_fleet(registry) {
+            return None;
+        }
+        self.measure_if_outdated(registry, liveness);
+        let code = registry.volume(id).code;
+        let placer = Placer::new(registry, liveness, &self.space, code);
+        placer.place_again(id, may_have_fewer, nearby, planned)
+    }
+
+    /// Measuring a fleet takes milliseconds, and its last plan is at most a few seconds old.
+    fn measure_if_outdated(&mut self, registry: &Registry, liveness: &Liveness) {
+        let is_outdated = self.plan_at.is_some() || self.measured_servers != registry.servers.len();
+        if registry.servers.len() <= MAX_SMALL_CLUSTER || is_outdated {
+            self.space = capacity::measure(registry, liveness);
+        }
     }
 
     /// The groups to add to a volume that grows to this size, of which some may be new.

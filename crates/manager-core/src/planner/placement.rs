@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId};
+use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::registry::{GroupVolumes, Intent, Registry, members};
@@ -146,7 +146,7 @@ impl<'a> Placer<'a> {
         shards_per_server: usize,
     ) -> Result<Vec<GroupId>, Refusal> {
         let servers = kept_servers(self.registry).count().max(1);
-        let is_fleet = servers > MAX_SMALL_CLUSTER;
+        let is_fleet = is_fleet(self.registry);
         let nearby = nearby.filter(|_| is_fleet);
         let max_shards = if is_fleet {
             FLEET_SHARDS_PER_SERVER
@@ -173,6 +173,47 @@ impl<'a> Placer<'a> {
             Err(self.no_place())
         } else {
             Ok(self.chosen)
+        }
+    }
+
+    /// See [`Planner::place_again`](super::Planner::place_again).
+    pub(super) fn place_again(
+        mut self,
+        id: VolumeId,
+        may_have_fewer: bool,
+        nearby: &[GroupId],
+        planned: &BTreeMap<VolumeId, Vec<GroupId>>,
+    ) -> Option<Vec<GroupId>> {
+        for (&other, groups) in planned {
+            self.shift(other, groups);
+        }
+        self.shift(id, &[]);
+        let volume = self.registry.volume(id);
+        let mut length = volume.shares.len();
+        if may_have_fewer {
+            length = length.min(fleet_list_length(volume.size_bytes, Some(self.mean_bytes)));
+        }
+        for _ in 0..length {
+            let group = self.group_near(nearby).or_else(|| self.lightest_group())?;
+            self.choose(group);
+        }
+        Some(self.chosen)
+    }
+
+    /// Counts the volume as if it had these groups in place of those in its record.
+    fn shift(&mut self, id: VolumeId, groups: &[GroupId]) {
+        let volume = self.registry.volume(id);
+        let bytes = u128::from(volume.size_bytes) / volume.shares.len() as u128;
+        let left = volume.shares.iter().map(|it| (it.group, false));
+        for (group, is_added) in groups.iter().map(|&it| (it, true)).chain(left) {
+            for server in members(self.registry.group(group)) {
+                let scaled = bytes * USUAL_WEIGHT as u128 / self.space.weight(server) as u128;
+                let promised = &mut self.burdens.entry(server).or_default().promised_bytes;
+                *promised = match is_added {
+                    true => *promised + scaled,
+                    false => promised.saturating_sub(scaled),
+                };
+            }
         }
     }
 
@@ -359,6 +400,10 @@ pub(super) fn count_shards(registry: &Registry, code: Code) -> BTreeMap<ServerId
     BTreeMap::from_iter(shards)
 }
 
+pub(super) fn is_fleet(registry: &Registry) -> bool {
+    kept_servers(registry).count() > MAX_SMALL_CLUSTER
+}
+
 /// The servers that are neither being drained nor removed.
 fn kept_servers(registry: &Registry) -> impl Iterator<Item = ServerId> {
     registry
@@ -370,20 +415,21 @@ fn kept_servers(registry: &Registry) -> impl Iterator<Item = ServerId> {
 
 /// How many groups a volume gets. In a small cluster, that is a number that gives every server as
 /// many of its shards.
-///
-/// In a fleet, `mean_bytes` is what has been promised of the mean server, unless the volume is to
-/// have as few as may be.
 fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u128>) -> usize {
     if servers > MAX_SMALL_CLUSTER {
-        // While there are few volumes, each is a large part of a server, and is cut finer so that
-        // servers fill alike.
-        let parts =
-            |mean_bytes: u128| u128::from(size_bytes).div_ceil(mean_bytes / FINEST_PARTS + 1);
-        let fine = mean_bytes.map_or(0, parts).min(USUAL_GROUPS as u128) as u64;
-        let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine);
-        return length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize;
+        return fleet_list_length(size_bytes, mean_bytes);
     }
     let even =
         (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
     even.unwrap_or(USUAL_GROUPS)
+}
+
+/// `mean_bytes` is what has been promised of the mean server, unless the volume is to have as few as may be.
+pub(super) fn fleet_list_length(size_bytes: u64, mean_bytes: Option<u128>) -> usize {
+    // While there are few volumes, each is a large part of a server, and is cut finer so that
+    // servers fill alike.
+    let parts = |mean_bytes: u128| u128::from(size_bytes).div_ceil(mean_bytes / FINEST_PARTS + 1);
+    let fine = mean_bytes.map_or(0, parts).min(USUAL_GROUPS as u128) as u64;
+    let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine);
+    length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize
 }

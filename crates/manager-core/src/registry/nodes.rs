@@ -1,13 +1,14 @@
 //! The entries of gateways, library clients and admins.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use stonework_control::{AttachmentId, Refusal, Role};
-use stonework_map::{Grants, GroupId, PublicKey};
+use stonework_map::{Grants, GroupId, PublicKey, VolumeId};
 
 use super::{AttachmentEntry, Event, NodeEntry, Principal, Registry};
 use crate::audit::audit;
 use crate::names;
+use crate::regrouping::most_used;
 
 impl Registry {
     /// The node's attachments, or a refusal if there is no such node.
@@ -19,18 +20,16 @@ impl Registry {
 
     /// The groups of the volumes that are attached to a node, those with most of the volumes first.
     pub(crate) fn groups_used_by(&self, node: &str) -> Result<Vec<GroupId>, Refusal> {
-        let volumes = self
-            .attachments_of(node)?
-            .iter()
-            .map(|id| self.state.volume(self.state.attachments[id].volume));
-        let mut counts = BTreeMap::<GroupId, usize>::new();
-        volumes
-            .flat_map(|volume| &volume.shares)
-            .for_each(|share| *counts.entry(share.group).or_default() += 1);
+        self.attachments_of(node)?;
+        let volumes = self.attached_volumes(node).map(|id| self.state.volume(id));
+        let shares = volumes.flat_map(|volume| &volume.shares);
+        Ok(most_used(shares.map(|it| it.group)))
+    }
 
-        let mut groups: Vec<_> = counts.keys().copied().collect();
-        groups.sort_by_key(|group| std::cmp::Reverse(counts[group]));
-        Ok(groups)
+    /// The volume of each of the node's attachments.
+    pub(crate) fn attached_volumes(&self, node: &str) -> impl Iterator<Item = VolumeId> {
+        let attachments = self.node_attachments.get(node).into_iter().flatten();
+        attachments.map(|id| self.state.attachments[id].volume)
     }
 
     pub(crate) fn add_node(&mut self, name: String, key: PublicKey, role: Role) {

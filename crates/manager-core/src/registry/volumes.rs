@@ -122,8 +122,13 @@ impl Registry {
             Vec::from_iter((volume.groups().into_iter()).map(|it| self.state.group(it).revision));
         let servers = log_members(volume).filter_map(|it| self.state.servers.get(&it));
         let relocations: u64 = servers.map(|it| it.relocations).sum();
+        // A stuck volume does not ask for its record, so this must have all that could end its wait.
+        let log = (
+            volume.user.is_none().then_some(volume.log.id),
+            volume.log.lost_members,
+        );
         let news = (
-            volume.generation,
+            (volume.generation, log),
             volume.size_bytes,
             volume.limits,
             (entry.retiring_log, self.log_to_leave(id)),
@@ -309,7 +314,7 @@ impl Registry {
         let mut old_news = None;
         if let Some(old) = self.state.volumes.get(&id) {
             servers.extend(log_members(&old.record));
-            groups.extend(old.record.inherited_groups());
+            groups.extend(old.record.groups());
             old_news = Some(self.news(id));
             self.unindex_volume(id);
         }

@@ -133,6 +133,9 @@ pub(super) fn place(
     check_reports_have_room(registry, groups.iter().copied())?;
 
     let id = registry.next_volume_id();
+    if placement.grow_to_bytes <= size_bytes {
+        planner.note_groups(id, size_bytes, groups.len());
+    }
     let share = |group| Share {
         group,
         epoch: registry.group(group).epoch,
@@ -144,7 +147,7 @@ pub(super) fn place(
 
 /// Refuses one more volume that is read from these groups, if a member could not report many more. A server
 /// whose report is too long counts as down.
-pub(super) fn check_reports_have_room(
+pub(crate) fn check_reports_have_room(
     registry: &Registry,
     groups: impl Iterator<Item = GroupId>,
 ) -> Result<(), Refusal> {

@@ -29,6 +29,19 @@ fn a_report_lists_only_the_volumes_that_have_changed() {
 }
 
 #[test]
+fn a_server_looks_only_at_the_volumes_that_have_changed() {
+    let mut world = with_volumes(100);
+    assert!(world.take_volume_reviews(0) >= 100);
+    world.run(10 * SECOND);
+    assert_eq!(world.take_volume_reviews(0), 0);
+
+    world.write(A, "v", 0, 4096, 2).unwrap();
+    world.commit(A, "v");
+    world.run(10 * SECOND);
+    assert!((1..20).contains(&world.take_volume_reviews(0)));
+}
+
+#[test]
 fn a_deleted_volume_leaves_the_managers_picture_of_a_server() {
     let mut world = with_volumes(2);
     let (name, force) = ("v".into(), true);

@@ -107,6 +107,9 @@ pub struct Host {
     pub latency: Duration,
     pub in_transit: VecDeque<(Instant, Option<Endpoint>, stonework_wire::Request)>,
     pub watch_responses: usize,
+    /// How often its volumes have asked for news: the manager, and a server.
+    pub refreshes: usize,
+    pub records_requests: usize,
     holders: BTreeMap<VolumeId, (AttachmentId, Holder)>,
     handles: BTreeMap<VolumeId, (AttachmentId, Handle)>,
     readers: BTreeMap<PinId, (AttachmentId, Handle)>,
@@ -238,6 +241,8 @@ impl World {
             latency: Duration::ZERO,
             in_transit: VecDeque::new(),
             watch_responses: 0,
+            refreshes: 0,
+            records_requests: 0,
             holders: BTreeMap::new(),
             handles: BTreeMap::new(),
             readers: BTreeMap::new(),
@@ -355,6 +360,12 @@ impl World {
         for server in &mut self.servers {
             (server.link, server.report_at) = (None, Some(self.now + duration));
         }
+    }
+
+    /// How often the server has looked at a volume for a report, since the last call.
+    pub fn take_volume_reviews(&self, index: usize) -> u64 {
+        let (_, member) = self.servers[index].run.as_ref().unwrap();
+        member.take_volume_reviews()
     }
 
     pub fn stored_parts(&self, index: usize) -> u64 {
@@ -1109,6 +1120,9 @@ impl World {
             }
         }
         for (caller, endpoint, request) in requests {
+            if let (Caller::Host(index), stonework_wire::Body::Records) = (caller, &request.body) {
+                self.hosts[index].records_requests += 1;
+            }
             let key = match caller {
                 Caller::Steward => key("manager").public(),
                 Caller::Host(index) => key(HOST_NAMES[index]).public(),
@@ -1257,6 +1271,7 @@ impl World {
     fn turn_host(&mut self, index: usize) {
         let key = key(HOST_NAMES[index]).public();
         while let Some((id, volume, petition)) = self.hosts[index].driver.poll_petition() {
+            self.hosts[index].refreshes += usize::from(petition == Petition::Refresh);
             let host = &self.hosts[index];
             if host.is_cut_off {
                 self.counter += 1;
@@ -1420,6 +1435,9 @@ impl World {
             return;
         };
         host.watch_at = Some(self.now);
+        if !host.is_cut_off {
+            host.driver.handle_watch(self.now - self.origin);
+        }
         host.attachments.clone_from(&attachments.list);
         if std::mem::replace(&mut host.seen, attachments.digest) == attachments.digest
             || host.is_deaf

@@ -1,5 +1,6 @@
 //! What the admin does: registering everyone, making volumes and attaching them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -108,11 +109,28 @@ pub(crate) fn populate(plan: &Plan) -> Result<()> {
     let check_s = lap();
     let times =
         json!({ "start": start_s, "create": create_s, "attach": attach_s, "check": check_s });
+    let groups = groups_per_client(&mut admin)?;
     println!(
         "{}",
-        json!({ "servers": servers, "volumes": volumes, "clients": clients, "seconds": times })
+        json!({
+            "servers": servers, "volumes": volumes, "clients": clients,
+            "groups_per_client": groups, "seconds": times
+        })
     );
     Ok(())
+}
+
+/// The mean number of groups that a client's own volumes are on.
+fn groups_per_client(admin: &mut ManagerClient) -> Result<f64> {
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for volume in admin.list_volumes()? {
+        let mut attachments = volume.attachments.into_iter();
+        if let Some(holder) = attachments.find(|it| it.access == Access::Exclusive) {
+            groups.entry(holder.node).or_default().extend(volume.groups);
+        }
+    }
+    let sum: usize = groups.values().map(BTreeSet::len).sum();
+    Ok(sum as f64 / groups.len().max(1) as f64)
 }
 
 pub(crate) fn add_servers(plan: &Plan, servers: Range<usize>) -> Result<()> {
