@@ -16,7 +16,7 @@ Making and mounting an image takes 29 ms and 5 MB. `mount -o loop` was given up 
 **The choice** is the image without barriers. It is nearest to the times that the cases were written for, and its syncs do not depend on other cases. No case loses a check: a killed process keeps its unsynced writes anyway,
 and power cuts have a file system of their own. Without root, a case still gets a plain directory.
 
-All 379 cases were played once on such disks, seven at a time, while other work kept the machine's load between 30 and 90. None failed, and none panicked or was skipped. One pass does not show that failures have become rarer.
+All 379 cases were played once on such disks, seven at a time, while other work kept the machine's load between 30 and 90. None failed, and none panicked or was skipped. The scripts of fixed bugs passed there too: 144, and two more need the programs of 0.2.0. One pass does not show that failures have become rarer.
 
 The clusters of the Rust tests still share the machine's disk. Those that count shards have capacities since 2080.
 
@@ -27,6 +27,10 @@ Each case is also a session of its own, and a kernel with `sched_autogroup_enabl
 
 Keeping a case on two cores has costs. A busy case can no longer borrow idle cores. Gateways, servers and the manager size their pools of threads by their cores, so the cases would play another product than today, with fewer threads to race.
 So `--own-cores` exists, and CI does not use it. `--trial` does, so every new case is known to pass that way.
+
+All cases were then played once with `--own-cores`, at a load of 70 to 110. They took 3% longer in sum, and 17% less CPU. One failed: the first write of `program_without_a_watch.py` got no answer.
+That did not happen again in 24 plays beside busy loops, nor in 100 of its first steps, so the cause is only read in the code. The script's relay serves one connection to the manager. Two petitions at once make the library dial a second,
+and that link, having failed, is the first to be used again. If so, the case can also fail without `--own-cores`, and its relay should hold only the watch.
 
 ## The length of CI
 
