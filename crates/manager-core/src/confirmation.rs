@@ -269,7 +269,7 @@ impl Revoked<'_> {
         let has_it = |id, server: &ServerLiveness| {
             server.revoked_through >= revision && heartbeats.has_sent_revocations(registry, id)
         };
-        if registry.groups.is_empty() {
+        if registry.all_groups().next().is_none() {
             // A cluster that is being set up has no quorum, and no volume to guard. A server is stopped
             // for the change of its own key.
             let others =

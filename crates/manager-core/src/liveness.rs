@@ -75,8 +75,6 @@ pub(crate) struct ServerLiveness {
     addresses_paid_until: Instant,
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
-    /// The groups that it was in when it met a restored manager with a blank disk, until others vouch for them.
-    forgotten_groups: Vec<GroupId>,
     /// Since when this process has waited for its former disk, if it has a blank one.
     blank_since: Instant,
     pub(crate) down_since: Instant,
@@ -109,7 +107,6 @@ impl ServerLiveness {
             changed_at: None,
             addresses_paid_until: now,
             disk_changed_at: None,
-            forgotten_groups: Vec::new(),
             blank_since: now,
             down_since: now,
             up_since: now,
@@ -347,7 +344,8 @@ impl Liveness {
     /// A blank disk has nothing newer either, though its server may have left the group long ago. So unless the
     /// logs of the group's volumes have told which epoch those name, 2f+1 of the m must remember the group.
     ///
-    /// A group without volumes has nothing to lose. It may do with fewer if an admin has given up all the others.
+    /// A group without volumes has nothing to lose. Unless it is frozen, it may do with fewer if an admin has
+    /// given up all the others.
     pub(crate) fn vouches_for(&self, registry: &Registry, group: &Group) -> bool {
         let volumes = &registry.volumes_in(group.id).live;
         let is_checked = !volumes.is_empty() && registry.unchecked().is_disjoint(volumes);
@@ -361,7 +359,8 @@ impl Liveness {
         let remembering = remembering.count();
         let is_vouched = agreeing().count() >= group.code.data()
             && (is_checked || remembering > 2 * group.code.faults());
-        (is_vouched || volumes.is_empty() && remembering + gone.count() == group.code.width())
+        let is_empty = volumes.is_empty() && !registry.is_frozen(group.id);
+        (is_vouched || is_empty && remembering + gone.count() == group.code.width())
             && shares.all(|it| it.epoch <= group.epoch)
     }
 
@@ -387,7 +386,7 @@ impl Liveness {
             !registry.servers[&server].standing.has_forgotten(seat)
         };
         let has_data = |&id: &VolumeId| registry.volume(id).view.catalog(group.id).parts > 0;
-        !self[server].forgotten_groups.contains(&group.id) && volumes.iter().all(has_kept_disk)
+        !registry.has_come_blank(server, group.id) && volumes.iter().all(has_kept_disk)
             || volumes.iter().any(has_data) && self.is_whole(registry, server, group)
     }
 
@@ -628,12 +627,11 @@ impl Liveness {
         for server in Vec::from_iter(self.servers().filter(is_over)) {
             registry.set_blank_disk(server, false);
         }
+    }
 
-        for server in Vec::from_iter(self.servers()) {
-            let mut groups = self[server].forgotten_groups.clone();
-            groups.retain(|&it| !self.vouches_for(registry, registry.group(it)));
-            self.server_mut(server).forgotten_groups = groups;
-        }
+    /// Thaws the frozen groups for which their members vouch.
+    pub(crate) fn thaw_groups(&self, registry: &mut Registry) {
+        registry.thaw(|registry, id| self.vouches_for(registry, registry.group(id)));
     }
 
     /// Whether the server is one of more than f with blank disks in a group that cannot rebuild them.
@@ -677,9 +675,6 @@ impl Liveness {
         }
         let now = self.now;
         let server = self.server_mut(id);
-        if !server.has_reported() && report.member.position == 0 && state.has_recovered_in_term() {
-            server.forgotten_groups = state.shards_of(id).map(|it| it.id).collect();
-        }
         let was_ahead_in = std::mem::take(&mut server.ahead_in);
         match &report.dropped_volumes {
             Some(_) if mutant!(keeps_dropped_volumes) => {}

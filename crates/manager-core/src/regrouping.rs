@@ -54,7 +54,7 @@ impl Regroupings {
         // No proposal may name a group that only the manager's database has.
         let is_known = |&it: &GroupId| {
             let mut volumes = registry.volumes_in(it).live.iter();
-            spreading::is_ready(liveness, heartbeats, registry.group(it))
+            spreading::is_ready(registry, liveness, heartbeats, registry.group(it))
                 || liveness.can_write(registry.group(it))
                     && volumes.any(|&it| introductions.is_done(it))
         };
@@ -74,7 +74,8 @@ impl Regroupings {
     pub(crate) fn next_record(&mut self, registry: &Registry, id: VolumeId) -> Option<Volume> {
         let (groups, volume) = (self.0.get(&id)?, registry.volume(id));
         let is_done = (volume.shares.iter().map(|it| &it.group)).eq(groups);
-        if is_done || !is_free_to_go(registry, id) {
+        let is_frozen = groups.iter().any(|&it| registry.is_frozen(it));
+        if is_done || is_frozen || !is_free_to_go(registry, id) {
             self.0.remove(&id);
             return None;
         }

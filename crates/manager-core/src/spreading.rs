@@ -5,7 +5,7 @@
 //! cannot take writes would stall a guest that was doing well without it.
 //!
 //! **Rule.** A group waits in [`wanted_groups`](crate::registry::VolumeEntry::wanted_groups) until n − f of
-//! its members are up and have its record. The new size does not wait for that.
+//! its members are up and have its record, and while it is frozen. The new size does not wait for that.
 //!
 //! No data is copied. The lowest quotas are raised first, so new segments go to the new groups.
 
@@ -31,12 +31,18 @@ pub(crate) fn next_record(
     }
 
     let wanted = entry.wanted_groups.iter().map(|&it| registry.group(it));
-    let ready = wanted.filter(|it| is_ready(liveness, heartbeats, it));
+    let ready = wanted.filter(|it| is_ready(registry, liveness, heartbeats, it));
     next::spread(&entry.record, &Vec::from_iter(ready))
 }
 
-pub(crate) fn is_ready(liveness: &Liveness, heartbeats: &Heartbeats, group: &Group) -> bool {
+pub(crate) fn is_ready(
+    registry: &Registry,
+    liveness: &Liveness,
+    heartbeats: &Heartbeats,
+    group: &Group,
+) -> bool {
     let ready =
         members(group).filter(|&it| liveness[it].is_up() && heartbeats.has_group(it, group.id));
-    ready.count() >= group.code.quorum() || mutant!(spreads_at_once)
+    ready.count() >= group.code.quorum() && !registry.is_frozen(group.id)
+        || mutant!(spreads_at_once)
 }

@@ -295,6 +295,7 @@ impl Manager {
                     .recovery
                     .resume(registry, liveness, force)
                     .inspect(|_| audit!(WARN, force, "resumed the manager"))
+                    .inspect(|_| liveness.thaw_groups(registry))
                     .inspect(|_| volumes::spread_grown(registry, liveness, planner))
                     .map(Reply::Recovered);
             }

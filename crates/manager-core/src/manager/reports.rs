@@ -35,6 +35,9 @@ impl Manager {
             (self.recovery.promises).check_term_is_known(&self.registry, &self.liveness, server)?;
         }
         self.check_run_is_alive(link, server, &report.member)?;
+        if report.member.position == 0 && !self.liveness[server].has_reported() {
+            self.registry.note_blank_arrival(server);
+        }
         let responded_at = self.heartbeats.responded_at(server, link);
         let has_come_up = !self.liveness[server].is_up();
         let has_been_away = !self.liveness.is_probably_up(server);

@@ -109,6 +109,7 @@ impl Plan<'_> {
         self.memory.blocked.clear();
         self.quotas.withhold_spare_space(false);
 
+        self.review_frozen_groups();
         let vouched = self
             .registry
             .all_groups()
@@ -144,6 +145,24 @@ impl Plan<'_> {
         // A server that has yet to report to this process would be passed over, and the moves then undone.
         if !self.liveness.expects_servers(self.registry) {
             groups.iter().for_each(|&id| self.even_out(&mut loads, id));
+        }
+    }
+
+    /// A [frozen](crate::registry) group cannot move. So an empty one ends, in place of a move that an admin asks for.
+    fn review_frozen_groups(&mut self) {
+        self.liveness.thaw_groups(self.registry);
+        let registry = &*self.registry;
+        let is_in_the_way = |&id: &GroupId| {
+            let must_leave = |(_, seat): (_, &stonework_map::Seat)| {
+                let entry = &registry.servers[&seat.endpoint.server];
+                entry.intent != Intent::Keep || entry.key != seat.endpoint.key
+            };
+            registry.volumes_in(id).readers().next().is_none()
+                && registry.group(id).sources().any(must_leave)
+                && !self.liveness.expects_servers(registry)
+        };
+        for id in Vec::from_iter(registry.awaiting_thaw().filter(is_in_the_way)) {
+            self.registry.retire_group(id);
         }
     }
 

@@ -96,7 +96,7 @@ impl<'a> Placer<'a> {
         let servers = registry.servers.keys();
         let mut burdens: FxHashMap<_, _> = servers.map(|&it| (it, Burden::default())).collect();
         for (group, volumes) in registry.groups_with_volumes() {
-            let is_in_pool = group.code == code && !liveness.is_lost(registry, group);
+            let is_in_pool = group.code == code && takes_volumes(registry, liveness, group);
             for server in members(group) {
                 let burden = burdens.entry(server).or_default();
                 burden.promised_bytes += volumes.bytes;
@@ -341,7 +341,7 @@ impl<'a> Placer<'a> {
     fn is_eligible(&self, group: &Group) -> bool {
         group.code == self.code
             && !self.chosen.contains(&group.id)
-            && !self.liveness.is_lost(self.registry, group)
+            && takes_volumes(self.registry, self.liveness, group)
     }
 
     fn is_spread(&self, group: &Group) -> bool {
@@ -388,6 +388,11 @@ impl<'a> Placer<'a> {
         )
         .hint(hint)
     }
+}
+
+fn takes_volumes(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
+    !liveness.is_lost(registry, group)
+        && (!registry.is_frozen(group.id) || stonework_mutant::mutant!(places_in_frozen_groups))
 }
 
 /// Every registered server's shards under `code`.

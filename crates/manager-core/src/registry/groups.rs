@@ -5,7 +5,7 @@ use stonework_map::{
 };
 
 use super::state::Stored;
-use super::{Event, GroupVolumes, RecordRef, Registry, sources};
+use super::{Event, GroupVolumes, RecordRef, Registry, members, sources};
 
 const NARROWEST_CODE: Code = Code::ALL[0];
 
@@ -16,16 +16,24 @@ impl Registry {
 
     /// Each group with its volumes, which is quicker than looking them up one by one.
     pub(crate) fn groups_with_volumes(&self) -> impl Iterator<Item = (&Group, &GroupVolumes)> {
-        self.state.all_groups().zip(self.group_volumes.values())
+        let groups = self.state.groups.values().map(|record| &***record);
+        (groups.zip(self.group_volumes.values())).filter(|(it, _)| !self.is_retired(it.id))
     }
 
     /// The deleted volumes whose records the server is to [keep](crate::deletions).
     pub(crate) fn deletions_for(&self, server: ServerId) -> impl Iterator<Item = VolumeId> {
-        (self.shards_of(server)).flat_map(|it| self.volumes_in(it.id).deleted.after(VolumeId(0)))
+        (self.deletions_at(server)).flat_map(|it| it.after(VolumeId(0)))
     }
 
     pub(crate) fn deletions_digest(&self, server: ServerId) -> u64 {
-        DeletedVolumes::digest((self.shards_of(server)).map(|it| &self.volumes_in(it.id).deleted))
+        DeletedVolumes::digest(self.deletions_at(server))
+    }
+
+    /// A server does not know that one of its groups is retired, and goes on keeping that one's too.
+    fn deletions_at(&self, server: ServerId) -> impl Iterator<Item = &DeletedVolumes> {
+        let groups = self.servers[&server].groups_ever.iter();
+        let own = groups.filter(move |&&id| members(self.group(id)).any(|it| it == server));
+        own.map(|&id| &self.volumes_in(id).deleted)
     }
 
     /// The servers take the positions in the order given.
@@ -125,7 +133,7 @@ impl Registry {
     }
 
     fn sign_group(&mut self, mut group: Group) {
-        assert!(self.is_current());
+        assert!(self.is_current() && !self.is_frozen(group.id));
         // A lost manager may have signed the next few revisions.
         group.revision = group.revision.max(self.state.meta.resumed_at);
         self.put_group(self.sign(group));

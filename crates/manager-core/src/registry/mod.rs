@@ -18,6 +18,7 @@ mod doubts;
 mod events;
 #[cfg(test)]
 mod format_tests;
+mod frozen;
 mod group_volumes;
 mod groups;
 mod keys;

@@ -44,7 +44,9 @@ impl Registry {
                 entry.intent = Intent::Keep;
             }
         }
+        let id = record.id;
         self.put_group(record);
+        self.freeze_adopted(id);
     }
 
     /// What the server keeps, so that a manager which lacks it knows it again.

@@ -42,6 +42,13 @@ impl Registry {
         self.find_subject(name)
     }
 
+    /// The names of the volume's snapshots, also of those that are pending or being deleted.
+    fn snapshot_names(&self, volume: VolumeId) -> impl Iterator<Item = &String> {
+        let entry = &self.volumes[&volume];
+        let taken = entry.record.snapshots().map(|it| &it.name);
+        taken.chain(entry.wanted_snapshots.iter().map(|it| &it.name))
+    }
+
     /// The snapshot that has this name, whether it is taken or pending.
     pub(crate) fn snapshot_named(&self, volume: VolumeId, name: &str) -> Option<PinId> {
         let entry = &self.volumes[&volume];
@@ -86,14 +93,14 @@ impl Registry {
 
     /// Refuses a volume that an import is writing, or has left half written.
     pub(crate) fn check_is_whole(&self, volume: VolumeId) -> Result<(), Refusal> {
-        let entry = &self.volumes[&volume];
-        let taken = entry.record.snapshots().map(|it| &it.name);
-        let names = taken.chain(entry.wanted_snapshots.iter().map(|it| &it.name));
-        let mut marks = names.filter(|name| is_unfinished_import(name));
+        stonework_mutant::mutant!(hands_out_unfinished => return Ok(()));
+        let mut marks = self
+            .snapshot_names(volume)
+            .filter(|it| is_unfinished_import(it));
         let Some(mark) = marks.find(|name| self.snapshot_named(volume, name).is_some()) else {
             return Ok(());
         };
-        let name = &entry.name;
+        let name = &self.volumes[&volume].name;
         let message = format!("an import into {name} has not finished");
         Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
             "if it has failed or was killed, import again with --overwrite; or go back to what it began \
@@ -123,9 +130,9 @@ impl Registry {
         if !self.is_current() || entry.is_deleted {
             return;
         }
-        let taken = entry.record.snapshots().map(|it| &it.name);
-        let names = taken.chain(entry.wanted_snapshots.iter().map(|it| &it.name));
-        let abandoned = names.filter(|name| self.is_abandoned(name));
+        let abandoned = self
+            .snapshot_names(volume)
+            .filter(|name| self.is_abandoned(name));
         for id in Vec::from_iter(abandoned.filter_map(|name| self.snapshot_named(volume, name))) {
             self.want_snapshot_deleted(volume, id);
         }

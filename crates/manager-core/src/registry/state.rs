@@ -74,6 +74,13 @@ pub(crate) struct Doubts {
     pub(crate) later_groups: BTreeSet<GroupId>,
 }
 
+/// See [`super::frozen`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Freeze {
+    Frozen,
+    Retired,
+}
+
 /// A record that this manager has signed or verified. The database's checksum stands in for the
 /// signature's check when it is read back.
 #[derive(Clone, Debug)]
@@ -595,6 +602,10 @@ pub struct State {
     pub(crate) unlogged_acts: Table<u64, UnloggedAct>,
     /// What imports and exports have noted of snapshots. Earlier releases leave these rows alone.
     pub(crate) origins: Table<(VolumeId, PinId), stonework_control::SnapshotOrigin>,
+    /// The groups whose records [may be old](super::frozen).
+    pub(crate) frozen_groups: Table<GroupId, Freeze>,
+    /// The servers that have come with blank disks while any group was frozen.
+    pub(crate) blank_arrivals: Table<ServerId, ()>,
 }
 
 impl State {
@@ -654,6 +665,8 @@ impl State {
             shown_findings: Table::load(b'f', rows)?,
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
             origins: Table::load(b'O', rows)?,
+            frozen_groups: Table::load(b'F', rows)?,
+            blank_arrivals: Table::load(b'B', rows)?,
         })
     }
 
@@ -676,6 +689,8 @@ impl State {
         self.shown_findings.take_changes(&mut changes);
         self.unlogged_acts.take_changes(&mut changes);
         self.origins.take_changes(&mut changes);
+        self.frozen_groups.take_changes(&mut changes);
+        self.blank_arrivals.take_changes(&mut changes);
 
         if self.committed_meta.as_ref() != Some(&self.meta) {
             changes.push((META_KEY.to_vec(), Some(encode(&self.meta))));
@@ -715,6 +730,9 @@ impl State {
     pub fn begin_recovery(&mut self) {
         self.meta.is_recovering = true;
         self.void_tokens();
+        for id in Vec::from_iter(self.all_groups().map(|it| it.id)) {
+            self.frozen_groups.insert(id, Freeze::Frozen);
+        }
         let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
         for id in kept.map(|(&id, _)| id).collect::<Vec<_>>() {
             let entry = self.volumes.edit(&id);
@@ -787,8 +805,14 @@ impl State {
         &self.groups[&id]
     }
 
+    pub(crate) fn is_retired(&self, group: GroupId) -> bool {
+        self.frozen_groups.get(&group) == Some(&Freeze::Retired)
+    }
+
+    /// Those that are not retired.
     pub(crate) fn all_groups(&self) -> impl Iterator<Item = &Group> + Clone {
-        self.groups.values().map(|record| &***record)
+        let groups = self.groups.values().map(|record| &***record);
+        groups.filter(|it| !self.is_retired(it.id))
     }
 
     pub(crate) fn volume(&self, id: VolumeId) -> &Volume {
@@ -801,7 +825,9 @@ impl State {
             .groups_ever
             .iter()
             .map(|&id| self.group(id));
-        groups.filter(move |group| sources(group).any(|it| it == server))
+        groups.filter(move |group| {
+            sources(group).any(|it| it == server) && !self.is_retired(group.id)
+        })
     }
 
     /// The groups that the server is a member of.

@@ -81,11 +81,6 @@ impl Registry {
         id.0 < self.meta.checked_term.0 * NUMBERS_PER_TERM
     }
 
-    /// Whether this term has begun with a recovery, which may have ended since.
-    pub(crate) fn has_recovered_in_term(&self) -> bool {
-        !self.is_current() || self.meta.resumed_at >= self.meta.first_number.max(1)
-    }
-
     pub(crate) fn next_group_id(&self) -> GroupId {
         let mut ids = (self.meta.last_group + 1..).map(GroupId);
         ids.find(|id| !self.groups.contains_key(id))

@@ -309,6 +309,7 @@ impl Registry {
     /// one or the last names.
     pub(super) fn put_volume(&mut self, entry: VolumeEntry) {
         let (id, record) = (entry.record.id, entry.record.clone());
+        self.reinstate_groups_of(&record);
         let mut servers = BTreeSet::from_iter(log_members(&record));
         let mut groups = record.groups();
         let mut old_news = None;

@@ -11,15 +11,20 @@ fn restore_beside_blank_leavers(has_leaver_moved: bool) {
     world.detach("v");
     world.wait_ok();
     let backup = world.manager.copy();
-    move_and_restore(world, backup, has_leaver_moved, |_| {});
+    move_and_restore(
+        world,
+        (backup, Provenance::Backup),
+        has_leaver_moved,
+        |_| {},
+    );
 }
 
 fn move_and_restore(
     mut world: World,
-    backup: DatabaseCopy,
+    (backup, provenance): (DatabaseCopy, Provenance),
     has_leaver_moved: bool,
     meanwhile: fn(&mut World),
-) {
+) -> World {
     for index in 0..6 {
         world.add_server(&format!("rack-{}", index + 6));
         let (name, drain) = (format!("s{index}"), true);
@@ -31,7 +36,7 @@ fn move_and_restore(
     let epoch = world.credentials("v").groups[0].epoch;
 
     (6..12).for_each(|index| world.kill(index));
-    world.start_manager_on(backup, Provenance::Backup);
+    world.start_manager_on(backup, provenance);
     if has_leaver_moved {
         world.servers[0].address = "s0:2".into();
     }
@@ -48,7 +53,11 @@ fn move_and_restore(
     world.vouch_for("manager");
     world.resume(true).unwrap();
     let found = world.credentials("v").groups[0].epoch;
-    assert!(found >= epoch, "the group has forked");
+    assert!(
+        found >= epoch,
+        "a promise is broken: Lost: the group has forked"
+    );
+    world
 }
 
 #[test]
@@ -61,7 +70,8 @@ fn a_group_is_found_again_though_a_blank_leaver_has_a_new_address() {
     restore_beside_blank_leavers(true);
 }
 
-fn restore_an_empty_group(has_volume: bool, meanwhile: fn(&mut World)) {
+/// Returns the world, whose volume `v` has data, and a copy from before `v` had any.
+fn fill_an_empty_group(has_volume: bool) -> (World, DatabaseCopy) {
     let mut world = World::new(6);
     // A new volume gets a new group until each server has twelve.
     let names = (0..12 * usize::from(!has_volume)).map(|it| format!("gone-{it}"));
@@ -82,7 +92,12 @@ fn restore_an_empty_group(has_volume: bool, meanwhile: fn(&mut World)) {
     world.write(A, "v", 0, 4096, 1).unwrap();
     world.detach("v");
     world.wait_ok();
-    move_and_restore(world, backup, true, meanwhile);
+    (world, backup)
+}
+
+fn restore_an_empty_group(has_volume: bool, meanwhile: fn(&mut World)) {
+    let (world, backup) = fill_an_empty_group(has_volume);
+    move_and_restore(world, (backup, Provenance::Backup), true, meanwhile);
 }
 
 #[test]
@@ -91,18 +106,91 @@ fn blank_leavers_do_not_vouch_for_a_group_that_was_empty_in_the_back_up() {
     restore_an_empty_group(false, |_| {});
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the group has forked")]
 fn blank_leavers_do_not_vouch_for_an_empty_group_after_a_restart() {
     restore_an_empty_group(false, World::restart_manager);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the group has forked")]
 fn a_new_volume_does_not_vouch_for_an_empty_group_of_blank_leavers() {
     restore_an_empty_group(false, |world| drop(world.create("w", MIB).unwrap()));
+}
+
+#[test]
+fn blank_leavers_do_not_vouch_for_an_empty_group_on_a_copy_that_passes_for_a_restart() {
+    let (world, copy) = fill_an_empty_group(false);
+    let create = |world: &mut World| drop(world.create("w", MIB).unwrap());
+    let mut world = move_and_restore(world, (copy, Provenance::Snapshot), true, create);
+    assert_ne!(
+        world.view("w").groups,
+        world.view("v").groups,
+        "a promise is broken: Lost: a new volume was stored on servers that have left its group"
+    );
+}
+
+/// Gives `s0` up, which must end, though its groups cannot move.
+fn replace_a_blank_server(world: &mut World) {
+    world.add_server("rack-0");
+    world.kill(0);
+    let (name, force) = ("s0".into(), true);
+    (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+    world.run_until(|world| world.server_views().iter().all(|it| it.name != "s0"));
+}
+
+#[test]
+fn giving_up_blank_leavers_does_not_fork_an_empty_group() {
+    restore_an_empty_group(false, replace_a_blank_server);
+}
+
+#[test]
+fn new_groups_take_the_place_of_empty_ones_whose_disks_are_lost() {
+    let (mut world, backup) = fill_an_empty_group(false);
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, Provenance::Backup);
+    (0..6).for_each(|index| world.wipe(index));
+    world.run(10 * SECOND);
+    world.vouch_for("manager");
+    world.resume(true).unwrap();
+    world.run(5 * SECOND);
+
+    world.create_on(A, "w", 4 * MIB);
+    world.write(A, "w", 0, 4096, 2).unwrap();
+    world.restart_manager();
+    world.run(5 * SECOND);
+    replace_a_blank_server(&mut world);
+    world.restart_manager();
+    world.run(5 * SECOND);
+    world.wait_ok();
+    assert_eq!(world.read(A, "w", 0), Ok(2));
+}
+
+/// The group has not moved. Its members are only away, and one of them is removed meanwhile.
+#[test]
+fn a_retired_group_comes_back_with_its_volume() {
+    let (mut world, backup) = fill_an_empty_group(false);
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run(10 * SECOND);
+    world.vouch_for("manager");
+    world.resume(true).unwrap();
+    replace_a_blank_server(&mut world);
+
+    (1..6).for_each(|index| world.start(index));
+    world.run(20 * SECOND);
+    world.vouch_for("manager");
+    world.resume(true).unwrap();
+    world.run(120 * SECOND);
+    let group = world.credentials("v").groups.swap_remove(0);
+    assert!(
+        group
+            .members
+            .iter()
+            .all(|it| it.endpoint.key != key("s0").public()),
+        "a promise is broken: Stall: the group is never repaired"
+    );
+    world.attach(A, "v", false).unwrap();
+    world.open(A, "v");
+    assert_eq!(world.read(A, "v", 0), Ok(1));
 }
 
 /// Two members are dead, a third has lost its disk, and the manager has restarted.

@@ -62,6 +62,29 @@ fn no_request_is_confirmed_that_a_recovery_has_dropped() {
 }
 
 #[test]
+fn a_restore_keeps_the_mark_of_an_unfinished_import() {
+    let mut world = World::new(6);
+    world.create("v", 4 * MIB).unwrap();
+    let backup = world.manager.copy();
+
+    let importer = "import-0123abcd";
+    let (name, key, role) = (importer.into(), key(importer).public(), Role::Ephemeral);
+    (world.admin(AdminRequest::AddNode { name, key, role })).unwrap();
+    world.admin(attach("v", importer, false)).unwrap();
+    world.snap("v@unfinished-import-0123abcd");
+
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|it| it.resume(false).is_ok());
+    assert_eq!(
+        world.attach(A, "v", true).err(),
+        Some(RefusalKind::InUse),
+        "a promise is broken: Wrong: a guest gets half an image"
+    );
+    world.unsnap("v@unfinished-import-0123abcd");
+    world.attach(A, "v", false).unwrap();
+}
+
+#[test]
 fn a_recovery_leaves_no_temporary_snapshot_without_its_client() {
     let mut world = World::with_volume(6);
     world.snap("v@temporary-by-hand");
