@@ -209,7 +209,7 @@ pub struct Usage {
     pub used_bytes: u64,
     /// That, with its index and its garbage. The servers vouch for this number.
     pub stored_bytes: u64,
-    /// What is stored only for snapshots.
+    /// What is stored only for snapshots, and a share of what deleted ancestors keep for clones.
     pub snapshot_bytes: u64,
 }
 

@@ -8,6 +8,7 @@
 //! goes only after n − f members of each have reported, in this term, no record that the state lacks. One
 //! correct member is in both sets.
 
+use stonework_control::tenant_of;
 use stonework_map::{Ancestor, GroupId, Pin, PinId, ServerId, Verified, Volume, VolumeId};
 use stonework_mutant::mutant;
 
@@ -93,7 +94,33 @@ impl Registry {
         self.want(id).wanted_flattening = Some(is_wanted);
     }
 
+    /// The pins of `ancestor` that the clone or its tenant's other clones inherit, and how many clones do each.
+    pub(crate) fn pins_inherited_beside(
+        &self,
+        clone: VolumeId,
+        ancestor: VolumeId,
+    ) -> impl Iterator<Item = (PinId, u64)> {
+        let key = |pin| (ancestor, self.tenant_key(clone), PinId(pin));
+        let pins = self.tenants_heirs.range(key(0)..=key(u64::MAX));
+        pins.map(|(&(_, _, pin), &count)| (pin, count))
+    }
+
+    fn tenant_key(&self, id: VolumeId) -> String {
+        tenant_of(&self.volumes[&id].name)
+            .unwrap_or_default()
+            .into()
+    }
+
+    fn keys_as_tenants_heir(&self, id: VolumeId) -> Vec<(VolumeId, String, PinId)> {
+        let volume = self.volume(id);
+        let ancestors = volume.ancestors().iter().filter(|_| !volume.is_remnant());
+        Vec::from_iter(ancestors.map(|it| (it.volume, self.tenant_key(id), it.pin)))
+    }
+
     pub(super) fn index_heir(&mut self, id: VolumeId) {
+        for key in self.keys_as_tenants_heir(id) {
+            *self.tenants_heirs.entry(key).or_default() += 1;
+        }
         let volume = self.state.volume(id);
         for ancestor in volume.ancestors() {
             *self.heir_counts.entry(key_of(ancestor)).or_default() += 1;
@@ -108,6 +135,12 @@ impl Registry {
     }
 
     pub(super) fn unindex_heir(&mut self, id: VolumeId) {
+        for key in self.keys_as_tenants_heir(id) {
+            let count = self.tenants_heirs.remove(&key);
+            if let left @ 1.. = count.expect("the heir was counted") - 1 {
+                self.tenants_heirs.insert(key, left);
+            }
+        }
         let volume = self.state.volumes[&id].record.clone();
         for group in volume.inherited_groups() {
             self.group_volumes

@@ -106,6 +106,8 @@ pub struct Registry {
     wanted_cleanings: BTreeSet<VolumeId>,
     /// How many volumes inherit from each pin, if any do.
     heir_counts: BTreeMap<(VolumeId, PinId), usize>,
+    /// The same for the clones that are not deleted, by their tenant or the empty name.
+    tenants_heirs: BTreeMap<(VolumeId, String, PinId), u64>,
     /// The servers that have, in this term, reported no record that the state lacks.
     agreeing_servers: BTreeSet<ServerId>,
     /// The records that servers have shown in this term, and whose groups a recovery has done without.
@@ -167,6 +169,7 @@ impl Registry {
             wanted_cleanings: BTreeSet::new(),
             entropy: [0; 32],
             heir_counts: BTreeMap::new(),
+            tenants_heirs: BTreeMap::new(),
             agreeing_servers: BTreeSet::new(),
             strays: BTreeMap::new(),
             grown: BTreeSet::new(),

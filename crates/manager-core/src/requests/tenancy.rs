@@ -12,7 +12,7 @@ use stonework_mutant::mutant;
 use crate::audit::{self, audit};
 use crate::names;
 use crate::registry::{ApiTokenEntry, Registry, VolumeEntry};
-use crate::status::usage_of;
+use crate::status::billed_usage;
 
 const MAX_API_TOKENS: usize = 65_536;
 const MAX_LIFETIME_SECONDS: u64 = 100 * 366 * 24 * 60 * 60;
@@ -185,7 +185,10 @@ pub(crate) fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusa
         allowance,
         charged_bytes: pinned.chain(unpinned).fold(0, u64::saturating_add),
         volumes: own.len() as u64,
-        usage: own.iter().map(|it| usage_of(&it.record)).sum(),
+        usage: own
+            .iter()
+            .map(|it| billed_usage(registry, it.record.id))
+            .sum(),
     })
 }
 

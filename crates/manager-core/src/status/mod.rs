@@ -13,5 +13,5 @@ mod views;
 pub(crate) use self::health::HealthReport;
 pub(crate) use self::loads::Loads;
 pub(crate) use self::suspects::Suspects;
-pub(crate) use self::usage::usage_of;
+pub(crate) use self::usage::billed_usage;
 pub(crate) use self::views::Views;

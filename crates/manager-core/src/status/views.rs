@@ -11,7 +11,7 @@ use stonework_map::{BLOCK_BYTES, PinId, ServerId, VolumeId};
 
 use super::loads::Loads;
 use super::parallel;
-use super::usage::usage_of;
+use super::usage::billed_usage;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{AttachmentEntry, Intent, Registry};
@@ -85,7 +85,7 @@ impl Views<'_> {
             encrypted: volume.is_encrypted(),
             groups: volume.shares.iter().map(|share| share.group).collect(),
             attachments: Vec::from_iter(attached.map(|(id, entry)| self.attachment(id, entry))),
-            usage: usage_of(volume),
+            usage: billed_usage(self.registry, id),
             io_per_second: self.io_per_second(id),
         }
     }
@@ -97,7 +97,7 @@ impl Views<'_> {
             VolumeLoad {
                 name: name.clone(),
                 size_bytes: entry.size_bytes,
-                usage: usage_of(&entry.record),
+                usage: billed_usage(self.registry, id),
                 io_per_second: self.io_per_second(id),
             }
         };

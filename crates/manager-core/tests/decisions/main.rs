@@ -3,6 +3,7 @@
 mod abridged_reports;
 mod admins;
 mod attachments;
+mod bills;
 mod blank_witnesses;
 mod checks;
 mod claims;
