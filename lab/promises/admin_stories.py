@@ -101,8 +101,11 @@ def table(document):
             yield section.split("\n")[0], [cell.strip() for cell in row.split("|")]
 
 
+METRICS_TOKEN = "0123456789abcdef0123456789abcdef"
+
+
 def scrape(c, node):
-    return c.run("curl", "-s", "--max-time", 30, f"{c.metrics[node]}/metrics").stdout
+    return c.run("curl", "-s", "--max-time", 30, "--oauth2-bearer", METRICS_TOKEN, f"{c.metrics[node]}/metrics").stdout
 
 
 def samples(text):
@@ -140,6 +143,11 @@ def seeing(c, is_control=False):
     verdict = judge_of(c, "P63", is_control)
     c.set_up(c.n, gateways=1, store=lambda _: f"capacity_bytes = {256 * MIB}\n")
     c.metrics["manager"] = re.search(r'^metrics = "(.*)"', c.config("manager").read_text(), re.M)[1]
+    (c.directory / "metrics.token").write_text(METRICS_TOKEN)
+    with c.dead("manager", "g0"):
+        for node in "manager", "g0":
+            c.edit(c.config(node), r"\A", f'metrics_token_file = "{c.directory / "metrics.token"}"\n')
+    c.heal()
     c.create("plain")
     c.faulty.add("s0")
     faults.lie(c, "s0", "honest")

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stonework_control::{ConfigError, ManagerAddress, beside, read_toml, units};
 use stonework_nbd::TlsPolicy;
 use stonework_net::pem;
+use stonework_observe::{MetricsToken, TokenError};
 
 use crate::error::Error;
 
@@ -82,6 +83,8 @@ pub struct Config {
     pub state_dir: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
+    /// The file of the token with which a scraper also gets the metrics of single volumes. By default, nobody does.
+    pub metrics_token_file: Option<PathBuf>,
     /// The threads that serve. By default, a quarter of the cores but from 4 to 8, as far as the cores and
     /// `memory_bytes` allow. Each volume is served by one of them, and one without volumes takes no CPU.
     pub workers: Option<usize>,
@@ -166,6 +169,7 @@ impl Config {
             behind_proxy: None,
             state_dir: None,
             metrics: None,
+            metrics_token_file: None,
             workers: None,
             memory_bytes: default_memory_bytes(),
             max_connections: default_max_connections(),
@@ -181,6 +185,7 @@ impl Config {
         let mut files = vec![&mut config.key_file];
         files.extend(config.socket_dir.iter_mut().chain(&mut config.unix_socket));
         files.extend(&mut config.state_dir);
+        files.extend(&mut config.metrics_token_file);
         if let Some(tls) = &mut config.tls {
             files.extend(
                 [&mut tls.certificate_file, &mut tls.key_file]
@@ -196,6 +201,7 @@ impl Config {
 
     /// Refuses settings with which the node would not start.
     pub fn check(&self) -> Result<(), Error> {
+        self.metrics_token()?;
         let problem = if !(1..=64).contains(&self.worker_count()) {
             "`workers` must be from 1 to 64, since a server takes only so many links from \
              one node"
@@ -214,6 +220,13 @@ impl Config {
             return self.tls.iter().try_for_each(|it| it.load().map(drop));
         };
         Err(Error::Config(problem))
+    }
+
+    pub(crate) fn metrics_token(&self) -> Result<Option<MetricsToken>, TokenError> {
+        self.metrics_token_file
+            .as_deref()
+            .map(MetricsToken::load)
+            .transpose()
     }
 
     pub(crate) fn socket_dir(&self) -> Option<&Path> {

@@ -10,6 +10,9 @@ pub enum Error {
     /// The gateway cannot listen on the address for its metrics.
     #[error(transparent)]
     Metrics(#[from] stonework_observe::http::Error),
+    /// The token for its metrics cannot be used.
+    #[error(transparent)]
+    MetricsToken(#[from] stonework_observe::TokenError),
     /// A value in the configuration makes no sense.
     #[error("the gateway's configuration is not valid: {0}")]
     Config(&'static str),

@@ -89,9 +89,11 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     };
     let uplink = Uplink::new(&helpers, key.clone(), manager.clone());
     let pool = WorkerPool::start(&config, &uplink, &context)?;
+    let token = config.metrics_token()?;
     let serve_metrics = |address| {
         metrics_report::serve(
             address,
+            token,
             pool.workers(),
             exports.clone(),
             helpers.accusations().clone(),

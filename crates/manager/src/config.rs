@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stonework_api::ApiConfig;
 use stonework_control::{ConfigError, beside, read_toml, units};
 use stonework_map::PublicKey;
+use stonework_observe::MetricsToken;
 
 use crate::database::Etcd;
 use crate::service::Error;
@@ -57,6 +58,9 @@ pub struct Config {
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics: Option<SocketAddr>,
+    /// The file of the token with which a scraper also gets the metrics of single volumes. By default, nobody does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_token_file: Option<PathBuf>,
     /// The web page. By default, there is none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub web: Option<WebConfig>,
@@ -139,6 +143,7 @@ impl Config {
             max_provisioned_percent: None,
             etcd: None,
             metrics: None,
+            metrics_token_file: None,
             web: None,
             api: None,
         }
@@ -147,9 +152,15 @@ impl Config {
     /// Refuses what a start would refuse, short of opening the database and the ports.
     pub fn check(&self) -> Result<(), Error> {
         self.web.as_ref().map(WebConfig::load).transpose()?;
+        self.metrics_token()?;
         self.api.as_ref().map(ApiConfig::tls).transpose()?;
         self.etcd.as_ref().map(Etcd::new).transpose()?;
         Ok(())
+    }
+
+    pub(crate) fn metrics_token(&self) -> Result<Option<MetricsToken>, crate::web::WebError> {
+        let file = self.metrics_token_file.as_deref();
+        Ok(file.map(MetricsToken::load).transpose()?)
     }
 
     /// Reads the file, and resolves its paths.
@@ -185,6 +196,7 @@ impl Config {
         Ok(Self {
             key_file: beside(path, &config.key_file),
             data_dir: beside(path, &config.data_dir),
+            metrics_token_file: (config.metrics_token_file).map(|file| beside(path, &file)),
             ..config
         })
     }

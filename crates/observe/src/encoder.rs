@@ -8,7 +8,11 @@ use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use stonework_base::{Accusation, Histogram, Misbehaviour, ServerId, Suspect};
 
-use crate::http::{self, Request, StatusCode};
+use crate::MetricsToken;
+use crate::http::{self, Request, StatusCode, header};
+
+/// A metric that has one of these labels is only for a scraper with the token.
+const PRIVATE_LABELS: [&str; 2] = ["volume", "tenant"];
 
 /// The names and values of a metric's labels. Each value makes a time series, so it must come from
 /// a bounded set: the code's own words, or names that an admin has given.
@@ -102,6 +106,13 @@ impl MetricsEncoder {
             .push_mut(Metric::from_label(pairs.collect()))
     }
 
+    fn drop_private(&mut self) {
+        self.0.retain(|_, family| {
+            let mut labels = family.get_metric().iter().flat_map(|it| it.get_label());
+            !labels.any(|it| PRIVATE_LABELS.contains(&it.name()))
+        });
+    }
+
     fn into_text(self) -> String {
         let families: Vec<_> = self.0.into_values().collect();
         TextEncoder::new()
@@ -135,9 +146,10 @@ impl MisbehaviourCounts {
 }
 
 /// Serves `/metrics` until the result is dropped. `fill` returns false if it should be called again
-/// in a moment.
+/// in a moment. The metrics of single volumes and tenants go only to a scraper that shows `token`.
 pub fn serve_metrics(
     address: SocketAddr,
+    token: Option<MetricsToken>,
     role: &'static str,
     fill: impl Fn(&Request, &mut MetricsEncoder) -> bool + Send + Sync + 'static,
 ) -> Result<http::Server, http::Error> {
@@ -152,6 +164,14 @@ pub fn serve_metrics(
                 "the metrics are at /metrics",
             ));
         }
+        // A node without a token ignores one, so that a job may scrape all roles alike.
+        let shown = request.headers.get(header::AUTHORIZATION);
+        let is_right = (token.as_ref().zip(shown)).map(|(token, it)| token.is_in(it.as_bytes()));
+        if is_right == Some(false) {
+            let why = "that is not the token in the node's `metrics_token_file`";
+            return Some(http::refusal(StatusCode::FORBIDDEN, why));
+        }
+
         let mut encoder = MetricsEncoder::default();
         let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
         encoder.gauge("node_info", "The node's role and release.", &labels, 1);
@@ -161,7 +181,12 @@ pub fn serve_metrics(
             &[],
             started,
         );
-        fill(request, &mut encoder).then(|| http::content(TEXT_FORMAT, encoder.into_text()))
+        fill(request, &mut encoder).then(|| {
+            if is_right != Some(true) {
+                encoder.drop_private();
+            }
+            http::content(TEXT_FORMAT, encoder.into_text())
+        })
     })?;
     tracing::info!(address = %server.address(), "serving metrics");
     Ok(server)

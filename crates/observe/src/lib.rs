@@ -8,6 +8,8 @@
 mod encoder;
 pub mod http;
 mod snapshot;
+mod token;
 
 pub use encoder::{MetricsEncoder, MisbehaviourCounts, serve_metrics};
 pub use snapshot::SharedSnapshot;
+pub use token::{MetricsToken, TokenError};

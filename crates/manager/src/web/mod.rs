@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use stonework_control::Overview;
-use stonework_observe::{http, serve_metrics};
+use stonework_observe::{MetricsToken, http, serve_metrics};
 
 pub use self::login::Login;
 pub use self::server::{WebConfig, WebError};
@@ -29,6 +29,7 @@ impl Web {
     pub(crate) fn open(
         page: Option<&WebConfig>,
         metrics: Option<SocketAddr>,
+        token: Option<MetricsToken>,
     ) -> Result<Self, WebError> {
         let cache = Arc::new(SnapshotCache::default());
         let page = page
@@ -36,7 +37,7 @@ impl Web {
             .transpose()?;
         let metrics = metrics.map(|address| {
             let cache = cache.clone();
-            serve_metrics(address, "manager", move |request, encoder| {
+            serve_metrics(address, token, "manager", move |request, encoder| {
                 cache
                     .get(request)
                     .map(|snapshot| metrics::fill(encoder, snapshot.overview.as_ref()))

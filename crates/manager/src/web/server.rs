@@ -32,6 +32,9 @@ pub enum WebError {
     /// The port cannot be had.
     #[error(transparent)]
     Listen(#[from] http::Error),
+    /// The token for the metrics cannot be used.
+    #[error(transparent)]
+    MetricsToken(#[from] stonework_observe::TokenError),
     /// Anybody could read the page.
     #[error(
         "the web page would be open to all at {0}\n\

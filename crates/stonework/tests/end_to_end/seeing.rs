@@ -29,8 +29,24 @@ fn status_of(words: &str) -> String {
         .succeeds()
 }
 
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+/// It shows the token, which a node ignores until [`give_token`].
 pub fn scrape(node: &Node) -> String {
-    curl(&format!("http://{}/metrics", node.metrics)).succeeds()
+    curl(&format!(
+        "--oauth2-bearer {TOKEN} http://{}/metrics",
+        node.metrics
+    ))
+    .succeeds()
+}
+
+/// Restarts the manager and the gateway, so that they serve the metrics of single volumes.
+pub fn give_token(cluster: &TestCluster) {
+    let file = cluster.manager().config.with_file_name("metrics.token");
+    fs::write(file, format!("{TOKEN}\n")).unwrap();
+    let setting = r#"metrics_token_file = "metrics.token""#;
+    restart_manager_with(cluster, setting).unwrap();
+    cluster.restart_gateway_with(setting);
 }
 
 /// The sum of the series that begin with `start`.
@@ -71,8 +87,41 @@ fn restart_manager_with(cluster: &TestCluster, lines: &str) -> anyhow::Result<()
 }
 
 #[test]
+fn only_a_scraper_with_the_token_learns_of_tenants_and_volumes() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    for line in [
+        "tenant set acme --quota 1G",
+        "volume create acme:payroll --size 4M",
+        "volume attach acme:payroll",
+    ] {
+        cluster.command(line).succeeds();
+    }
+    let is_discreet = |metrics: String| {
+        metrics.contains("node_info")
+            && ["acme", "payroll", "vol0"]
+                .iter()
+                .all(|it| !metrics.contains(it))
+    };
+    assert!(cluster.nodes().iter().map(scrape).all(is_discreet));
+
+    give_token(&cluster);
+    for node in [&cluster.manager(), &cluster.gateways()[0]] {
+        let url = format!("http://{}/metrics", node.metrics);
+        eventually("the volume shows", || {
+            scrape(node).contains(r#"volume="acme:payroll""#)
+        });
+        assert!(is_discreet(curl(&url).succeeds()));
+        assert_eq!(status_of(&format!("--oauth2-bearer {TOKEN}0 {url}")), "403");
+
+        fs::write(node.config.with_file_name("metrics.token"), "secret").unwrap();
+        stonework(&format!("config check {}", node.config.display())).fails_with("openssl rand");
+    }
+}
+
+#[test]
 fn every_nodes_metrics_are_true_pass_promtool_and_are_in_the_guide() {
     let cluster = TestCluster::up("--servers 6 --size 4M");
+    give_token(&cluster);
     let (gateway, server) = (&cluster.gateways()[0], &cluster.servers()[0]);
     // Scrapers that never ask must hold up neither a node nor other scrapers.
     let ports = cluster

@@ -3,7 +3,7 @@
 use stonework_dev::Shape;
 
 use crate::harness::{Disk, MIB, Run, TestCluster, eventually};
-use crate::seeing::gateway_metric;
+use crate::seeing::{gateway_metric, give_token};
 
 fn add_volume(cluster: &TestCluster, name: &str) -> Disk {
     (cluster.command(&format!("volume create {name} --size 10G"))).succeeds();
@@ -14,6 +14,7 @@ fn add_volume(cluster: &TestCluster, name: &str) -> Disk {
 #[test]
 fn a_volume_shows_its_own_space_and_io() {
     let cluster = TestCluster::up("--servers 6 --size 4M");
+    give_token(&cluster);
     let mut disk = add_volume(&cluster, "loud");
     let usage = || cluster.command("volume du loud --json").json()[0]["usage"].clone();
     disk.write(0, &vec![7; 32 * MIB as usize]).unwrap();
