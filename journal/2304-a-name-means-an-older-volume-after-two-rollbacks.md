@@ -15,4 +15,6 @@ Each start now [leaves a trace](2405-one-server-refuses-a-restored-manager.md) o
 **No fix is left.** The second manager may have run only with servers that it added itself, once the manager's key had vouched for its admin. The first then hears every server that it knows, and none has heard of the second.
 Its state and all its messages are those of an ordinary restart, so no rule can refuse the one and serve the other. Only `manager restore`, or a copy that the manager notices, makes names wait for their ids.
 
+**What a user can do.** Only the caller knows which volume it means, so [commands take its id](3065-commands-take-an-id-beside-the-name.md).
+
 **Tests.** `a_name_that_was_given_again_on_servers_that_are_away_is_refused` and `a_name_that_was_given_again_unknown_to_all_its_servers_is_refused` are expected to fail. `a_name_that_was_given_again_on_unknown_servers_is_refused` passes.

@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct CloneArguments {
     /// The snapshot
     #[arg(value_name = "VOL@SNAP")]
-    source: SnapshotName,
+    pub source: SnapshotName,
     /// The new volume's name
     name: String,
     #[command(flatten)]
@@ -30,7 +30,7 @@ pub struct CloneArguments {
 #[derive(Args)]
 pub struct FlattenArguments {
     /// The clone
-    name: String,
+    pub name: String,
     /// Return at once. `stonework volume show` tells how far it has come
     #[arg(long)]
     no_wait: bool,
@@ -43,7 +43,7 @@ pub struct FlattenArguments {
 pub struct RollbackArguments {
     /// The snapshot
     #[arg(value_name = "VOL@SNAP")]
-    name: SnapshotName,
+    pub name: SnapshotName,
     #[command(flatten)]
     prompt: Prompt,
     /// How long to wait for the servers to confirm that; 0 does not wait

@@ -34,6 +34,7 @@ mod setup;
 mod snap;
 mod status;
 mod stopping;
+mod subject;
 mod tenant;
 mod throttle;
 mod token;
@@ -47,6 +48,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use stonework_control::{Failure, Waiting};
+
+const NAME_AND_ID: &str = "Wherever a command names a volume that exists, NAME=ID refuses any other volume \
+                           that has the name, as in web1=17 or web1=17@monday. `volume show` prints the id.";
 
 /// Virtual disks that stay right when drives corrupt data and servers lie.
 ///
@@ -71,8 +75,10 @@ enum Command {
     /// Revoke a node's key, at once and for good
     Revoke(token::Revoke),
     /// Create, attach and manage volumes
+    #[command(after_help = NAME_AND_ID)]
     Volume(volume::Arguments),
     /// Take, list and delete snapshots
+    #[command(after_help = NAME_AND_ID)]
     Snap(snap::Arguments),
     /// Set the quotas of tenants, which manage their own volumes through the HTTP API
     Tenant(tenant::Arguments<tenant::TenantCommand>),

@@ -66,7 +66,7 @@ enum Command {
     /// After a restore, say which volume a name means. Until then, commands refuse the name
     Confirm {
         /// A volume's name, and the id that you expect it to have. `volume show` prints the id
-        #[arg(required = true, value_name = "NAME=ID", value_parser = parse_name_and_id)]
+        #[arg(required = true, value_name = "NAME=ID", value_parser = crate::subject::parse_name_and_id)]
         volumes: Vec<(String, VolumeId)>,
     },
     /// Give its name back to a volume, a server or a node that was made after the back-up
@@ -154,12 +154,6 @@ pub fn run(
             })
         }
     }
-}
-
-fn parse_name_and_id(text: &str) -> Result<(String, VolumeId), &'static str> {
-    text.split_once('=')
-        .and_then(|(name, id)| Some((name.into(), VolumeId(id.parse().ok()?))))
-        .ok_or("write the name and the id, as in web1=17")
 }
 
 fn describe(contents: &Contents) -> String {

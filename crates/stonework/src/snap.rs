@@ -59,8 +59,14 @@ enum Command {
     },
 }
 
-pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
+    let volume = match &mut command {
+        Command::Create { name, .. } | Command::Rm { name, .. } => &mut name.volume,
+        Command::Rollback(arguments) => &mut arguments.name.volume,
+        Command::Ls { volume } => volume,
+    };
+    crate::subject::keep_to(&mut manager, volume)?;
     match command {
         Command::Create { name, wait } => {
             let mut snapshot = manager.create_snapshot(&name)?;

@@ -21,6 +21,7 @@ use crate::libvirt;
 use crate::limits;
 use crate::output::{say, table};
 use crate::prompt::Prompt;
+use crate::subject;
 use crate::usage;
 
 #[derive(Args)]
@@ -214,8 +215,39 @@ enum Mode {
     ReadOnly,
 }
 
-pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+impl Command {
+    /// The name of the existing volume that the command is about.
+    fn subject(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Create { .. } | Self::List => None,
+            Self::Du { name } => name.as_mut(),
+            Self::Clone(it) => Some(&mut it.source.volume),
+            Self::ExportDiff(it) => Some(&mut it.name.volume),
+            Self::Flatten(clones::FlattenArguments { name, .. })
+            | Self::Salvage { name, .. }
+            | Self::Show { name }
+            | Self::Resize { name, .. }
+            | Self::Limit { name, .. }
+            | Self::Rename { old: name, .. }
+            | Self::Delete { name, .. }
+            | Self::Attach(Attach { name, .. })
+            | Self::Import(image::ImportArguments { name, .. })
+            | Self::Export(image::ExportArguments { name, .. })
+            | Self::ImportDiff(image::ImportDiff { name, .. })
+            | Self::Detach { name, .. } => Some(name),
+        }
+    }
+}
+
+pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
+    if let Command::Delete { name, .. } = &command {
+        subject::check_not_deleted(&mut manager, name)?;
+    }
+    let meant = match command.subject() {
+        Some(name) => subject::keep_to(&mut manager, name)?,
+        None => None,
+    };
     match command {
         Command::Create {
             name,
@@ -317,10 +349,10 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             })
         }
         Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
-        Command::Import(arguments) => image::import(&admin, arguments),
-        Command::ImportDiff(import) => image::import_diff(&admin, import),
-        Command::ExportDiff(export) => image::export_diff(&admin, export),
-        Command::Export(arguments) => image::export(&admin, arguments),
+        Command::Import(arguments) => image::import(&admin, meant, arguments),
+        Command::ImportDiff(import) => image::import_diff(&admin, meant, import),
+        Command::ExportDiff(export) => image::export_diff(&admin, meant, export),
+        Command::Export(arguments) => image::export(&admin, meant, arguments),
         Command::Detach { name, node, wait } => {
             let volume = manager.detach(&name, node.as_deref())?;
             let is_detached = |it: &str| node.as_deref().is_none_or(|node| node == it);

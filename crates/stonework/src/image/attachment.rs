@@ -44,12 +44,14 @@ pub struct CopyProgress {
     pub data_bytes: u64,
 }
 
-/// How the command follows a copy and interrupts it.
+/// How the command follows a copy, and stops it.
 pub struct CopyMonitor<'a> {
     /// Called several times a second.
     pub progress: &'a mut dyn FnMut(CopyProgress),
     /// Setting this flag ends the copy with an error.
     pub interrupted: &'a AtomicBool,
+    /// The volume whose id the user has given. The copy attaches no other of that name.
+    pub meant: Option<VolumeView>,
 }
 
 /// A [`CopyProgress`], as the copying thread keeps it.
@@ -99,8 +101,16 @@ impl EphemeralAttachment {
         &self.name
     }
 
-    pub fn attach(&mut self, volume: &str, access: Access, force: bool) -> Result<VolumeView> {
-        Ok(self.admin.attach(volume, &self.name, access, force)?)
+    pub fn attach(
+        &mut self,
+        volume: &str,
+        access: Access,
+        force: bool,
+        monitor: &CopyMonitor,
+    ) -> Result<VolumeView> {
+        let mut admin = self.admin.clone();
+        monitor.meant.iter().for_each(|it| admin.keep_to(it));
+        Ok(admin.attach(volume, &self.name, access, force)?)
     }
 
     /// Takes a snapshot that the manager deletes together with the client. Returns it as `VOL@SNAP`.

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::Args;
 use rustix::fs::Stat;
-use stonework_control::Size;
+use stonework_control::{Size, VolumeView};
 use stonework_dev::{Signal, flag_on_first};
 use stonework_map::Code;
 
@@ -21,7 +21,7 @@ use crate::progress::Progress;
 #[derive(Args)]
 pub struct ImportArguments {
     /// The volume
-    name: String,
+    pub name: String,
     /// A raw image, or one from `rbd export --export-format 2`: a file, a block device, or - for the
     /// standard input
     image: PathBuf,
@@ -51,7 +51,7 @@ pub struct ImportArguments {
 #[derive(Args)]
 pub struct ExportArguments {
     /// The volume, or a snapshot as VOL@SNAP
-    name: String,
+    pub name: String,
     /// A file, a block device, or - for the standard output
     image: PathBuf,
     /// Replace the file, or write over the device
@@ -62,7 +62,7 @@ pub struct ExportArguments {
     live: bool,
 }
 
-pub fn import(admin: &Admin, arguments: ImportArguments) -> Result<()> {
+pub fn import(admin: &Admin, meant: Option<VolumeView>, arguments: ImportArguments) -> Result<()> {
     let ImportArguments {
         name,
         image,
@@ -94,7 +94,7 @@ pub fn import(admin: &Admin, arguments: ImportArguments) -> Result<()> {
         raw,
     }
     .open()?;
-    let copied = with_monitor(|monitor| import.run(&config, monitor))?;
+    let copied = with_monitor(meant, |monitor| import.run(&config, monitor))?;
     admin.print(&copied, |copied| {
         say!("imported {name}: {}", amounts(copied))
     })
@@ -102,6 +102,7 @@ pub fn import(admin: &Admin, arguments: ImportArguments) -> Result<()> {
 
 pub fn export(
     admin: &Admin,
+    meant: Option<VolumeView>,
     ExportArguments {
         name,
         image,
@@ -112,7 +113,7 @@ pub fn export(
     let is_stdout = is_stdout(&image);
     is_stdout.then(crate::output::claim_stdout);
     let config = admin.load()?;
-    let copied = with_monitor(|monitor| {
+    let copied = with_monitor(meant, |monitor| {
         Export {
             volume: name.clone(),
             image,
@@ -130,19 +131,19 @@ pub fn export(
     }
 }
 
-pub fn import_diff(admin: &Admin, import: ImportDiff) -> Result<()> {
+pub fn import_diff(admin: &Admin, meant: Option<VolumeView>, import: ImportDiff) -> Result<()> {
     let (config, name) = (admin.load()?, import.name.clone());
     let difference = import.open(&config)?;
     let to = (difference.header().to.as_ref()).map_or(String::new(), |to| format!("@{to}"));
-    let copied = with_monitor(|monitor| import.run(difference, &config, monitor))?;
+    let copied = with_monitor(meant, |monitor| import.run(difference, &config, monitor))?;
     admin.print(&copied, |copied| {
         say!("imported {name}{to}: {}", changes(copied))
     })
 }
 
-pub fn export_diff(admin: &Admin, export: ExportDiff) -> Result<()> {
+pub fn export_diff(admin: &Admin, meant: Option<VolumeView>, export: ExportDiff) -> Result<()> {
     let (config, name, is_stdout) = (admin.load()?, export.name.clone(), is_stdout(&export.file));
-    let copied = with_monitor(|monitor| export.run(&config, monitor))?;
+    let copied = with_monitor(meant, |monitor| export.run(&config, monitor))?;
     if is_stdout {
         return Ok(());
     }
@@ -161,7 +162,10 @@ fn is_stdout(image: &Path) -> bool {
 
 /// Runs a copy with a progress bar. The first signal interrupts the copy and lets it clean up, and
 /// a second ends the process at once.
-fn with_monitor(copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>) -> Result<CopyProgress> {
+fn with_monitor(
+    meant: Option<VolumeView>,
+    copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>,
+) -> Result<CopyProgress> {
     let interrupted = flag_on_first(&[Signal::INT, Signal::TERM, Signal::HUP])?;
     let mut bar = Progress::new();
     let started = Instant::now();
@@ -179,6 +183,7 @@ fn with_monitor(copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>) -> Resul
     copy(CopyMonitor {
         progress,
         interrupted: &interrupted,
+        meant,
     })
 }
 

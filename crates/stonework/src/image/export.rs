@@ -60,7 +60,7 @@ impl Export {
             Access::Exclusive
         };
         // The volume may have grown, or have been replaced by another of its name.
-        let attached = attachment.attach(&source, access, false)?;
+        let attached = attachment.attach(&source, access, false, &monitor)?;
         ensure!(
             (attached.id, attached.size_bytes) == (view.id, view.size_bytes),
             "{name} has just been changed by another command\nhint: run the export again"

@@ -36,7 +36,7 @@ impl ExportDiff {
         let name = self.name.to_string();
         let (sink, partial_file) = Sink::open(&self.file, None, self.overwrite)?;
         let mut attachment = EphemeralAttachment::begin(config, "export-")?;
-        attachment.attach(&name, Access::ReadOnly, false)?;
+        attachment.attach(&name, Access::ReadOnly, false, &monitor)?;
         let volume = attachment.open(&name, &monitor)?;
 
         let prefix = format!("{}@", self.name.volume);

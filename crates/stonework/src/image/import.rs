@@ -211,7 +211,7 @@ impl OpenedImport {
         mut attachment: EphemeralAttachment,
         monitor: &mut CopyMonitor,
     ) -> Result<CopyProgress> {
-        attachment.attach(name, Access::Exclusive, false)?;
+        attachment.attach(name, Access::Exclusive, false, monitor)?;
         let volume = attachment.open(name, monitor)?;
         let copied = self.copy(volume, monitor)?;
         attachment.end(monitor).map(|()| copied)
@@ -224,7 +224,7 @@ impl OpenedImport {
         monitor: &mut CopyMonitor,
     ) -> Result<CopyProgress> {
         let name = &self.import.volume;
-        let view = attachment.attach(name, Access::Exclusive, self.import.force)?;
+        let view = attachment.attach(name, Access::Exclusive, self.import.force, monitor)?;
         let volume = attachment.open(name, monitor)?;
         let old_data = if self.import.overwrite {
             OldData::Destroyed

@@ -132,7 +132,7 @@ impl ImportDiff {
         self.check_volume(&mut admin, header.to.as_ref().map(snapshot_named).as_ref())?;
 
         let mut attachment = EphemeralAttachment::begin(config, SnapshotName::IMPORTER_PREFIX)?;
-        let attached = attachment.attach(name, Access::Exclusive, false)?;
+        let attached = attachment.attach(name, Access::Exclusive, false, &monitor)?;
         admin.keep_to(&attached);
         let volume = attachment.open(name, &monitor)?;
         let (checked_name, from, overwrite) = (name.clone(), header.from.clone(), self.overwrite);

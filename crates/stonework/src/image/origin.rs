@@ -105,7 +105,7 @@ fn read_digest(
     monitor: &mut CopyMonitor,
 ) -> Result<[u8; 32]> {
     let mut attachment = EphemeralAttachment::begin(config, "compare-")?;
-    attachment.attach(&name.to_string(), Access::ReadOnly, false)?;
+    attachment.attach(&name.to_string(), Access::ReadOnly, false, monitor)?;
     let snapshot = attachment.open(&name.to_string(), monitor)?;
     let size_bytes = snapshot.size_bytes();
     let read = monitor.watch(snapshot, Some(size_bytes), move |snapshot, counters| {

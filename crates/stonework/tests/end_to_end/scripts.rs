@@ -18,6 +18,59 @@ fn outcome(cluster: &TestCluster, words: &str) -> String {
 }
 
 #[test]
+fn a_name_with_an_id_means_no_other_volume() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let run = |line: &str, id: u64| {
+        let line = line
+            .replace('V', &format!("v={id}"))
+            .replace("snap ", r#""$0" snap "#);
+        crate::images::shell(&cluster, &line)
+    };
+    let create = || {
+        run("volume create v --size 4M --json", 0).json()["id"]
+            .as_u64()
+            .unwrap()
+    };
+    let old = create();
+    run("volume delete V", old).succeeds();
+    let new = create();
+    assert_eq!(
+        run("volume delete V", old).output().unwrap().status.code(),
+        Some(3)
+    );
+    run("volume delete V", new + 1000).fails_with("and not");
+    run("volume show v=new", 0).fails_with("as in web1=17");
+
+    for line in [
+        "volume show V",
+        "volume du V",
+        "volume attach V",
+        "volume resize V --size 8M --reconnect",
+        "volume limit V --iops 5000",
+        "volume detach V",
+        "snap create V@s",
+        "snap ls V",
+        "volume attach V@s",
+        "volume detach V@s",
+        "volume export V image",
+        "volume export V@s - >/dev/null",
+        "volume export-diff V@s diff",
+        "volume import V image --overwrite --force",
+        "volume clone V@s clone",
+        "snap rollback V@s",
+        "snap rm V@s",
+        "volume import-diff diff V",
+        "volume rename V w; volume rename w v",
+    ] {
+        run(line, old).fails_with(&format!("v has the id {new}, and not {old}"));
+        run(line, new).succeeds();
+    }
+    for line in ["volume flatten V", "volume salvage V"] {
+        run(line, old).fails_with("and not");
+    }
+}
+
+#[test]
 fn a_repeated_command_tells_done_already_from_failed_and_the_audit_log_names_its_admin() {
     let cluster = TestCluster::up("--servers 7 --size 64M");
     let [node_key, server_key] =
