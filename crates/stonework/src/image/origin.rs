@@ -83,10 +83,9 @@ pub(super) fn check_start(
     let (finding, hint) = match (origin.from_contents, start.origin.source) {
         (Some(digest), _) if read_digest(&name, config, monitor)? == digest => return Ok(()),
         (None, SnapshotSource::Unknown) => return Ok(()),
-        (Some(_), _) | (None, SnapshotSource::CopyOf(_)) => {
-            ("is not", "check the file and the volume")
-        }
-        (None, SnapshotSource::Own) => (
+        (Some(_), _) => ("is not", "check the file and the volume"),
+        // A restored manager, here or at the source, may have forgotten what a snapshot is a copy of.
+        (None, _) => (
             "is not known to be",
             "check the file and the volume; if it is a copy, which another program has made or a restored \
              manager has forgotten, give --same-start once",
