@@ -24,9 +24,8 @@ def case(control: bool) -> str | None:
         command = ["stonework", "volume", "import-diff", "-", "copy"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, env=c.env()) as importer:
             importer.stdin.write(file.read_bytes()[: 2 * M])
-            if not (control or "--control" in sys.argv):
-                if c.run("snap", "create", "copy@monday")[0] == 0:
-                    return "a snapshot was taken of half a difference"
+            if not (control or "--control" in sys.argv) and c.run("snap", "create", "copy@monday")[0] == 0:
+                return "a snapshot was taken of half a difference"
             importer.communicate(file.read_bytes()[2 * M :], timeout=100)
         say("import-diff has ended with", importer.returncode)
         if importer.returncode in (0, 3) and Nbd(c.attach("copy@monday")).read(0, 4 * M) != data:
