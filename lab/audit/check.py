@@ -8,6 +8,7 @@ Marks say what was done, and so what must hold:
     moving VOLUME                             a takeover begins
     holder VOLUME HOST:PORT                   it has ended, and every other gateway is fenced
     sharing VOLUME                            the fenced gateways are sharers again
+    socket HOST:PORT PATH                     this gateway's sharers come by that Unix socket
     onlooker HOST:PORT                        this gateway only reads, so no takeover excuses its errors
 
     steady      no call fails, waits for 30 s or outlasts a phase of 5 s, and every volume is both read and written
@@ -17,8 +18,6 @@ Marks say what was done, and so what must hold:
     no-writes   as patient, and no write of data is both begun and acknowledged
     no-answers  nor does a read return any data
     any         only the promises that always hold
-
-One error is allowed in every phase: a sharer's EIO for a write that may be a second copy, as second_copies.py decides.
 """
 
 import json
@@ -28,7 +27,6 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-import second_copies
 from record import JUNK, ZEROS, marks
 from register import Access, first_unexplained
 
@@ -162,18 +160,11 @@ def check_blocks(calls, units_per_block):
                     yield "torn", f"{read} saw a mix of {mixed[0][0]} and {mixed[0][1]}"
 
 
-def refused_repeats(calls, all_marks, shared_volumes):
-    """The sharers' writes that got EIO, and that a gateway could not tell from a second copy."""
-    shared = [call for call in calls if call.volume in shared_volumes]
-    plain = [second_copies.Call(call[:2], call.connection, *call[2:9]) for call in shared]
-    return [shared[index] for index in second_copies.excused(plain, all_marks)]
-
-
-def check_phase(name, expectation, begin, end, calls, turns, onlookers, excused):
+def check_phase(name, expectation, begin, end, calls, turns, onlookers):
     assert expectation in EXPECTATIONS, expectation
     ended = [call for call in calls if begin <= call.end < end]
     within = [call for call in ended if call.start >= begin and call.outcome == "ok"]
-    errors = [call for call in ended if call.outcome.startswith("error") and call not in excused]
+    errors = [call for call in ended if call.outcome.startswith("error")]
     lost = [call for call in ended if call.outcome == "lost"]
     slowest = max((min(call.end, end) - max(call.start, begin) for call in calls), default=0)
     print(
@@ -203,10 +194,9 @@ def violations(history):
     changes = [mark for mark in all_marks if mark[1] in ("moving", "holder", "sharing")]
     turns = {volume: [mark for mark in changes if mark[2] == volume] for volume in volumes}
     onlookers = {mark[2] for mark in all_marks if mark[1] == "onlooker"}
-    excused = refused_repeats(calls, all_marks, {volume for volume, (*_, access) in volumes.items() if access == "shared"})
     phases = [mark for mark in all_marks if mark[1] == "phase"]
     for (begin, _, name, expectation), (end, *_) in zip(phases, phases[1:] + [[math.inf]]):
-        yield from check_phase(name, expectation, begin, end, calls, turns, onlookers, excused)
+        yield from check_phase(name, expectation, begin, end, calls, turns, onlookers)
     yield from (("progress", f"never answered: {call}") for call in calls if call.outcome == "open")
     if not any(call.kind == "read" and call.outcome == "ok" and any(call.value) for call in calls):
         yield "progress", "no read returned data, so nothing was checked"

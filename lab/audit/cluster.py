@@ -17,7 +17,7 @@ import record
 VOLUMES = {"shared": (4096, 4096, "shared"), "small": (2048, 4096, "exclusive"), "large": (4096, 65536, "exclusive")}
 
 # The recorder opens these by name, so that it can go on trying at a fenced gateway and gets in when a volume returns.
-GATEWAY_SETTINGS = f"behind_proxy = false\nnamed_volumes = {json.dumps([*VOLUMES, 'plain'])}\n"
+GATEWAY_SETTINGS = f"named_volumes = {json.dumps([*VOLUMES, 'plain'])}\n"
 
 # A command or a read that takes this long has stalled. It is generous, since the audit judges no speed.
 PATIENCE_SECONDS = 240
@@ -154,8 +154,9 @@ class Cluster:
                     file.write(f"\n[store]\n{self.store_settings}")
             self.servers.append(name)
         else:
-            self.do("join", self.do("token", role, name), "--dir", name, "--listen", address, "--metrics", metrics)
-            self.edit(f"{name}/gateway.toml", "^", GATEWAY_SETTINGS)
+            self.do("join", self.do("token", role, name), "--dir", name, "--no-proxy", "--listen", address, "--metrics", metrics)
+            self.edit(f"{name}/gateway.toml", "^", f'{GATEWAY_SETTINGS}unix_socket = "nbd"\n')
+            record.mark(self.history, "socket", address, str(self.directory / name / "nbd"))
         file = f"{name}/servers/{name}.toml" if role == "server" else f"{name}/gateway.toml"
         self.commands[name] = ["stonework", role, "--config", file]
         self.start(name)

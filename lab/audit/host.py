@@ -98,7 +98,7 @@ class Host:
     def gateway(self, cluster, kind, node):
         file = self.data / cluster / "gateway.toml"
         if not file.exists():
-            self.join(cluster, "gateway", node, "--listen", f"0.0.0.0:{kind.first_port + kit.GATEWAY}")
+            self.join(cluster, "gateway", node, "--no-proxy", "--listen", f"0.0.0.0:{kind.first_port + kit.GATEWAY}")
             self.list_managers(cluster, file)
             file.write_text(GATEWAY_SETTINGS + file.read_text())
         self.start(f"{cluster}-gateway", "stonework", "gateway", "--config", file)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import socket
 import struct
 import time
@@ -13,7 +14,6 @@ REPLY = struct.Struct(">IIQ")
 REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
 OPTION_EXPORT_NAME = 1
 FIXED_NEWSTYLE_NO_ZEROES = 3
-DISCONNECT_SECONDS = 5
 
 
 class Lost(Exception):
@@ -24,28 +24,26 @@ class Refused(Exception):
     """The server answered with an error number."""
 
 
-class Ending:
-    """Tells `on_end`, once, whether a connection was lost or has disconnected. A subclass has `writer` and `receiver`."""
+async def dial_as_new_guest(path):
+    """A sharer that loses its connection with a write in doubt is shut out, until its guest has been restarted.
 
-    on_end, is_leaving = None, False
-
-    async def disconnect(self):
-        """For a client that has all its replies. Waits until the server has hung up."""
-        if not self.writer.is_closing():
-            self.is_leaving = True
-            self.writer.write(REQUEST.pack(REQUEST_MAGIC, 0, DISCONNECT, 0, 0, 0))
-            await asyncio.wait([self.receiver], timeout=DISCONNECT_SECONDS)
-
-    def note_end(self, cause=None):
-        on_end, self.on_end = self.on_end, None
-        if on_end:
-            has_left = self.is_leaving and isinstance(cause, EOFError) and not self.writer.is_closing()
-            # A server that had hung up already answers with a reset.
-            has_left = has_left and not self.writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-            on_end("disconnected" if has_left else "lost")
+    The recorded clients never send a write again, so each connection may count as a new guest's. The gateway
+    knows a guest by the process that has connected, so a child does that, and exits.
+    """
+    with socket.socket(socket.AF_UNIX) as link:
+        link.setblocking(False)
+        if not (child := os.fork()):
+            try:
+                os.chdir(os.path.dirname(path))  # The whole path may be too long for a socket's.
+                os._exit(link.connect_ex(os.path.basename(path)))
+            finally:
+                os._exit(1)
+        if os.waitpid(child, 0)[1]:
+            raise ConnectionRefusedError(path)
+        return await asyncio.open_unix_connection(sock=link.dup())
 
 
-class Connection(Ending):
+class Connection:
     """Several requests may be in flight. None ever times out: a slow answer is still an answer to check."""
 
     def __init__(self, reader, writer, size):
@@ -55,10 +53,12 @@ class Connection(Ending):
         self.receiver = asyncio.create_task(self.receive())
 
     @classmethod
-    async def open(cls, uri):
+    async def open(cls, uri, guests_socket=None):
+        """With `guests_socket`, it comes by that Unix socket of the URI's gateway, as a sharer's guest."""
         address = urlparse(uri)
         try:
-            reader, writer = await asyncio.wait_for(asyncio.open_connection(address.hostname, address.port), 3)
+            dial = dial_as_new_guest(guests_socket) if guests_socket else asyncio.open_connection(address.hostname, address.port)
+            reader, writer = await asyncio.wait_for(dial, 3)
         except (OSError, asyncio.TimeoutError) as error:
             raise Lost from error
         try:
@@ -66,9 +66,9 @@ class Connection(Ending):
             link = writer.get_extra_info("socket")
             link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for option, value in (socket.TCP_KEEPIDLE, 1), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120):
-                link.setsockopt(socket.IPPROTO_TCP, option, value)
+                guests_socket or link.setsockopt(socket.IPPROTO_TCP, option, value)
             await reader.readexactly(18)
-            name = address.path[1:].encode()
+            name = address.path[1:].encode() + b"-guest" * bool(guests_socket)
             writer.write(
                 struct.pack(">I8sII", FIXED_NEWSTYLE_NO_ZEROES, b"IHAVEOPT", OPTION_EXPORT_NAME, len(name)) + name
             )
@@ -96,15 +96,16 @@ class Connection(Ending):
                 del self.waiting[cookie]
                 if not answer.done():
                     answer.set_exception(Refused(error)) if error else answer.set_result(data)
-        except (OSError, EOFError) as cause:
-            self.note_end(cause)
+        except (OSError, EOFError):
             self.writer.close()
             for answer, _ in self.waiting.values():
                 if not answer.done():
                     answer.set_exception(Lost())
-        finally:
-            self.note_end()
+
+    async def disconnect(self):
+        """For a client that has all its replies. Waits until the server has hung up."""
+        self.writer.write(REQUEST.pack(REQUEST_MAGIC, 0, DISCONNECT, 0, 0, 0))
+        await asyncio.wait([self.receiver], timeout=5)
 
     def close(self):
-        self.note_end()
         self.writer.close()

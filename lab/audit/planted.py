@@ -138,9 +138,9 @@ async def record_on(fault, history):
 def judge_written_histories():
     """The rules for phases, and for zeros, each on the few calls that break it and on a twin that does not."""
 
-    def found(expectation, *calls, access="exclusive", ends=()):
+    def found(expectation, *calls, access="exclusive"):
         marks = [[0, "volume", "v", UNIT, BLOCK, access], [0, "holder", "v", "heir"], [0, "onlooker", "reader"]]
-        marks += [[10, "phase", "p", expectation], [20, "phase", "q", "any"], *ends]
+        marks += [[10, "phase", "p", expectation], [20, "phase", "q", "any"]]
         calls = [("heir", "write", 0, 1, 1, 2, "ok", 5), ("heir", "read", 0, 1, 3, 4, "ok", [5]), *calls]
         with tempfile.TemporaryDirectory() as history, contextlib.redirect_stdout(io.StringIO()):
             for file, lines in ("marks", marks), ("calls-0", [["v", *call] for call in calls]):
@@ -174,32 +174,7 @@ def judge_written_histories():
     assert found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 8])) == {"torn"}
     assert found("handover", ("reader", "read", 2, 1, 11, 12, "error 5", [])) == {"error"}
 
-    # A sharer's data may be refused once where a lost connection has written.
-    write = lambda connection, at, outcome, value, first=2: ("heir", "write", first, 1, at, at + 0.001, outcome, value, connection)
-    shared = lambda ends, *calls: found("patient", *calls, access="shared", ends=ends)
-    lost, disconnected = lambda at: [[at, "lost", 1]], lambda at: [[at, "disconnected", 1]]
-    data, refused = write(1, 11, "ok", 6), write(2, 13, "error 5", 7)
-    zeros, refused_zeros = write(1, 11, "ok", 0), write(2, 13, "error 5", 0)
-    assert not shared(lost(12), data, refused) and not shared(lost(14), data, refused)
-    assert not shared(lost(12), zeros, refused_zeros) and not shared([], zeros, refused_zeros)
-    assert found("patient", data, refused, ends=lost(12)) == {"error"}
-    for why, ends, *calls in [
-        ("the other connection is open and idle", [], data, refused),
-        ("it is lost only an hour later", lost(3600), data, refused),
-        ("it has disconnected", disconnected(12), data, refused),
-        ("it is idle, and then disconnects", disconnected(14), data, refused),
-        ("it has disconnected after equal zeros", disconnected(12), zeros, refused_zeros),
-        ("it still writes after the refusal", lost(15), data, refused, write(1, 14, "ok", 8, 3)),
-        ("it still reads after the refusal", lost(15), data, refused, ("heir", "read", 0, 1, 14, 14.1, "ok", [5], 1)),
-        ("it has written elsewhere", lost(12), write(1, 11, "ok", 6, 3), refused),
-        ("it has written only zeros there", lost(12), zeros, refused),
-        ("it is of another attachment", lost(12), ("other", *data[1:]), refused),
-        ("it has excused an error already", lost(12), data, refused, write(2, 14, "error 5", 8)),
-        ("it has written much since", lost(12.9), data, refused, *(write(1, 12 + i / 500, "ok", 8 + i, 3) for i in range(257))),
-        ("nobody has written equal zeros", [], refused_zeros),
-        ("the equal zeros are the connection's own", [], zeros, write(1, 13, "error 5", 0)),
-    ]:
-        assert "error" in shared(ends, *calls), why
+    assert found("patient", ("heir", "write", 2, 1, 11, 12, "error 5", 7), access="shared") == {"error"}
     print("each rule for phases can fail")
 
 

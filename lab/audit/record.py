@@ -18,7 +18,6 @@ import time
 from pathlib import Path
 
 import nbd
-from second_copies import EIO
 
 ZEROS, JUNK = 0, -1
 HOT_SPOTS = 8
@@ -58,11 +57,6 @@ def open_log(history):
     return open(Path(history, f"calls-{os.getpid()}-{time.monotonic_ns()}"), "w", buffering=1)
 
 
-def mark_its_end(log, connection):
-    """Has the log's history say how this connection of a sharer ends, which second_copies.py needs."""
-    connection.on_end = lambda how: mark(Path(log.name).parent, how, connection.opened)
-
-
 class Guest:
     """Uses one volume through one gateway."""
 
@@ -71,20 +65,20 @@ class Guest:
         self.gateway, self.volume = uri.split("/")[2:]
         unit, _, access = next(m[3:] for m in marks(history) if m[1:3] == ["volume", self.volume])
         self.unit, self.is_sharer = int(unit), access == "shared"
+        sockets = {m[2]: m[3] for m in marks(history) if m[1] == "socket" and self.is_sharer}
+        self.guests_socket = sockets.get(self.gateway)
 
     async def connect(self, stop=None):
         # Before Python 3.12, a dial that is refused just as its task is cancelled swallows the cancellation.
         while not (stop and stop.is_set()):
             try:
-                return await nbd.Connection.open(self.uri)
+                return await nbd.Connection.open(self.uri, self.guests_socket)
             except nbd.Lost:
                 await asyncio.sleep(0.2)
 
     async def call(self, connection, command, first, count):
         value = next(write_ids) if command == nbd.WRITE else ZEROS
         data = b"".join(contents(self.volume, self.unit, first + i, value) for i in range(count if value else 0))
-        if self.is_sharer and command != nbd.READ:
-            mark_its_end(self.log, connection)
         outcome, start = "open", time.monotonic()
         try:
             data = await connection.call(command, first * self.unit, count * self.unit, data)
@@ -102,11 +96,6 @@ class Guest:
             print(json.dumps(line), file=self.log)
         return outcome
 
-    async def call_or_retry(self, *call):
-        """A sharer's write may be taken for a second copy, once. The error is in the record, and is judged there."""
-        outcome = await self.call(*call)
-        return await self.call(*call) if self.is_sharer and outcome == EIO else outcome
-
     async def keep_calling(self, connection, pause, stop):
         units = connection.size // self.unit
         while not stop.is_set():
@@ -115,7 +104,7 @@ class Guest:
             hot = units // HOT_SPOTS * random.randrange(HOT_SPOTS) + random.randint(-3, 3)
             first = min(max(random.choice([hot, random.randrange(units)]), 0), units - count)
             command = random.choices([nbd.READ, nbd.WRITE, nbd.WRITE_ZEROES], self.mix)[0]
-            if await self.call_or_retry(connection, command, first, count) != "ok":
+            if await self.call(connection, command, first, count) != "ok":
                 return
             await asyncio.sleep(random.expovariate(1 / pause))
 
@@ -134,9 +123,9 @@ class Guest:
         connection = await self.connect()
         count = (1 << 20) // self.unit
         for first in range(0, int(connection.size // self.unit * share), count):
-            if (outcome := await self.call_or_retry(connection, command, first, count)) != "ok":
+            if (outcome := await self.call(connection, command, first, count)) != "ok":
                 raise SystemExit(f"{self.uri}: {outcome}")
-        if connection.on_end:
+        if self.is_sharer:
             await connection.disconnect()
 
 

@@ -38,12 +38,15 @@ CALM_SECONDS = 3
 class Remote(Cluster):
     """A cluster whose nodes host.py runs. Each command is a new process, so all that it knows is in the marks."""
 
+    # The recorder's connections come from another machine, and a remote sharer may have only one.
+    volumes = {name: VOLUMES[name] for name in EXCLUSIVE}
+
     def __init__(self, the_kit, directory, name):
         self.kit, self.name, self.kind = the_kit, name, kit.KINDS[name]
         self.directory, self.code, self.admin = directory / name, self.kind.code, the_kit.admin(name)
         self.history = self.directory / "history"
         self.addresses = {g: f"{host}:{self.kind.first_port + kit.GATEWAY}" for g, host in the_kit.gateways().items()}
-        self.holders = dict.fromkeys(VOLUMES, "g0")
+        self.holders = dict.fromkeys(self.volumes, "g0")
         record.mark(self.history, "witness")
         gateways = {address: gateway for gateway, address in self.addresses.items()}
         self.holders |= {volume: gateways[address] for volume, address in self.noted("holder")}

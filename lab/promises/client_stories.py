@@ -4,9 +4,11 @@ import asyncio
 import itertools
 import random
 import socket
+import sys
 import threading
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from signal import SIGTERM
 
 import faults
@@ -15,6 +17,9 @@ from cluster import Broken
 from guest import READ, WRITE, Guest, Link
 from rig import MIB, PATIENCE_SECONDS, gateway_of
 from stories import HEAVY, LIES, other_gateway
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "reproducers"))
+import tunnel
 
 SO_MAX_PACING_RATE = 47
 
@@ -214,9 +219,17 @@ class SlowProxy:
 
 
 def reconnects_behind_proxy(c, gateway_settings=""):
-    c.set_up(c.n, gateways=1, gateway_settings=gateway_settings)
-    listen_on_tcp(c)
-    proxy = SlowProxy(c.address())
+    c.set_up(c.n, gateways=1)
+    listen_on_tcp(c, gateway_settings + tunnel.required_tls(str(c.directory)))
+    proxy, give = SlowProxy(c.address()), c.give
+
+    def give_tunnelled(*words):
+        """The recorded client has no TLS, so all its connections go through a tunnel that has."""
+        given = give(*words)
+        c.attached[-1] = given._replace(uri=tunnel.Tunnel(given.uri).uri)
+        return c.attached[-1]
+
+    c.give = give_tunnelled
 
     async def held_up(client, link, block):
         proxy.hold()

@@ -19,7 +19,7 @@ from urllib.parse import parse_qs, urlparse
 
 sys.path.insert(1, str(Path(__file__).resolve().parent.parent / "audit"))
 import record
-from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Ending, Lost, Refused
+from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Lost, Refused, dial_as_new_guest
 
 FLUSH, STATUS = 3, 7
 OPT_GO, OPT_STRUCTURED_REPLY, OPT_SET_META_CONTEXT = 7, 8, 10
@@ -44,23 +44,24 @@ class Attachment(NamedTuple):
     role: str  # exclusive, shared, read-only or standby
 
 
-class Link(Ending):
+class Link:
     """One connection, with structured replies and `base:allocation`. No request times out."""
 
     @classmethod
-    async def open(cls, uri):
+    async def open(cls, uri, is_sharer=False):
         self, address = cls(), urlparse(uri)
         self.opened, self.cookies, self.waiting = time.monotonic(), itertools.count(), {}
         try:
             if address.port:
                 self.reader, self.writer = await asyncio.open_connection(address.hostname, address.port)
             else:
-                self.reader, self.writer = await asyncio.open_unix_connection(parse_qs(address.query)["socket"][0])
+                dial = dial_as_new_guest if is_sharer else asyncio.open_unix_connection
+                self.reader, self.writer = await dial(parse_qs(address.query)["socket"][0])
         except OSError as error:
             raise Lost from error
 
         text = lambda data: struct.pack(">I", len(data)) + data
-        name = text(address.path[1:].encode())
+        name = text(address.path[1:].encode() + b"-guest" * is_sharer)
         try:
             await self.reader.readexactly(18)
             self.writer.write(struct.pack(">I", 3))
@@ -107,11 +108,8 @@ class Link(Ending):
                     error = struct.unpack_from(">I", data)[0] if word & 0x8000 else 0
                 if (answer := self.waiting.pop(cookie, None)) and not answer.done():
                     answer.set_exception(Refused(error)) if error else answer.set_result(data)
-        except (OSError, EOFError) as cause:
-            self.note_end(cause)
+        except (OSError, EOFError):
             self.close()
-        finally:
-            self.note_end()
 
     def fail(self):
         for answer in self.waiting.values():
@@ -120,7 +118,6 @@ class Link(Ending):
         self.waiting.clear()
 
     def close(self):
-        self.note_end()
         self.writer.transport.abort()
         self.fail()
 
@@ -138,7 +135,7 @@ class Guest:
     async def connect(self):
         while True:
             try:
-                return await Link.open(self.attachment.uri)
+                return await Link.open(self.attachment.uri, self.attachment.role == "shared")
             except Lost:
                 await asyncio.sleep(0.1)
 
@@ -149,8 +146,6 @@ class Guest:
             (command, first * self.unit, count * self.unit, self.payload(first, count, value))
             for (command, first, count), value in zip(calls, ids)
         ]
-        if self.attachment.role == "shared" and any(command not in (READ, STATUS) for command, *_ in calls):
-            record.mark_its_end(self.log, link)
         start = time.monotonic()
         answers = link.send(requests)
         return await asyncio.gather(*(self.note(link, start, *each) for each in zip(calls, ids, answers)))

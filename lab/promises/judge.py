@@ -8,7 +8,7 @@ It uses the search of lab/audit/register.py, and the check of blocks of lab/audi
   - it does not land on top of a write that its client began, on any connection, after giving the first one up;
   - it does not appear after the next holder has taken over and read the block;
   - a fenced attachment answers no read;
-  - no call gets an error, but for a sharer's write that may be a second copy, as lab/audit/second_copies.py decides.
+  - no call gets an error.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
@@ -26,11 +26,10 @@ from typing import NamedTuple
 
 sys.path.insert(1, str(Path(__file__).resolve().parent.parent / "audit"))
 import check
-import second_copies
 from record import JUNK, marks
 from register import Access, first_unexplained
 
-EIO, ENOSPC = second_copies.EIO, "error 28"
+EIO, ENOSPC = "error 5", "error 28"
 # A record that is not linearizable breaks these promises, whatever else it breaks.
 NOT_LINEARIZABLE = ["P1", "P2"]
 
@@ -157,10 +156,6 @@ def check_blocks(calls, units_per_block):
         yield from ((promise, text[:600]) for promise in (*NOT_LINEARIZABLE, "P3"))
 
 
-def refused_repeats(calls, all_marks):
-    return [calls[index] for index in second_copies.excused([second_copies.Call(*call[1:]) for call in calls], all_marks)]
-
-
 def violations(calls, all_marks):
     of_kind = lambda kind: [mark for mark in all_marks if mark[1] == kind]
     ending = {who: at for at, _, who in reversed(of_kind("ending"))}
@@ -169,15 +164,13 @@ def violations(calls, all_marks):
         own = [call for call in calls if call.volume == volume]
         heirs = [(at, who) for at, _, name, who in of_kind("heir") if name == volume]
         times = [at for at, _ in heirs] + [math.inf]
-        found, excused = [], refused_repeats(own, all_marks) if access == "shared" else []
+        found = []
         for call in own:
             ends = ending.get(call.who, math.inf)
             is_new = call.kind == "write" and call.first + call.count > new_from.get(volume, math.inf)
             if call.outcome == "ok" and call.start > times[bisect.bisect_left(times, ends)]:
                 found.append(("P39" if call.kind == "write" else "P44", f"answered after its fence: {call}"))
             elif call.outcome.startswith("error") and call.end < ends and not (is_new and call.outcome == ENOSPC):
-                if call in excused:
-                    continue
                 found.append(("P35" if call.outcome == ENOSPC else "P22", f"a guest got an error: {call}"))
         found += check_units(own, access == "exclusive", heirs)
         found += check_successors(own, heirs) if access == "exclusive" else []

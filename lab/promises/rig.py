@@ -224,9 +224,6 @@ class Rig(storms.RelayedCluster):
                 while True:
                     link = links[each] = links.get(each) or asyncio.create_task(guests[each].connect())
                     outcome = await guests[each].call(await asyncio.shield(link), *call)
-                    if each.role == "shared" and outcome == judge.EIO:
-                        # It may have been taken for a second copy, once. The judge sees the error.
-                        outcome = await guests[each].call(link.result(), *call)
                     if outcome != "lost":
                         return outcome
                     if links.get(each) is link:
@@ -249,9 +246,6 @@ class Rig(storms.RelayedCluster):
 
             for link in links.values():
                 if link.done():
-                    # A sharer's bare hang-up would excuse later errors.
-                    if link.result().on_end and not bad:
-                        await link.result().disconnect()
                     link.result().close()
             rest = asyncio.all_tasks() - {asyncio.current_task()}
             for task in rest:

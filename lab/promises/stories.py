@@ -1170,6 +1170,5 @@ def planted_records(c):
         c.verdict(promise, promise not in found, "CONTROL: a planted record")
 
     refused = call("a", 4, "write", 2, 5, judge.EIO, 2)
-    for ends in [], [[3, "disconnected", 0]], [[3600, "lost", 0]]:
-        found = {found for found, _ in judge.violations([a, refused], [[0, "volume", "v", 4096, 4096, "shared"], *ends])}
-        c.verdict("P22", "P22" not in found, "CONTROL: a planted record of a sharer's EIO with no lost connection behind it")
+    found = {found for found, _ in judge.violations([a, refused], [[0, "volume", "v", 4096, 4096, "shared"]])}
+    c.verdict("P22", "P22" not in found, "CONTROL: a planted record of a sharer's EIO")

@@ -99,9 +99,9 @@ class Cluster:
             if self.capacity_mib:
                 with open(f"{self.top}/servers/{name}.toml", "a") as config:
                     config.write(f"\n[store]\ncapacity_bytes = {self.capacity_mib * M}\n")
-        self.do("join", self.do("token", "gateway", "g"), "--dir", self.top, "--listen", at(3), "--metrics", at(4))
+        self.do("join", self.do("token", "gateway", "g"), "--dir", self.top, "--no-proxy", "--listen", at(3), "--metrics", at(4))
         config = Path(self.top, "gateway.toml")
-        config.write_text("wait_for_room_seconds = 1\nbehind_proxy = false\n" + config.read_text())
+        config.write_text("wait_for_room_seconds = 1\n" + config.read_text())
         self.start(*self.servers, "gateway")
         while not all(server["up"] for server in json.loads(self.do("server", "list", "--json"))):
             time.sleep(0.1)

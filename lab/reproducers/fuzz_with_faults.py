@@ -72,7 +72,7 @@ class Volume:
             "seconds": arguments.seconds,
             "seed": arguments.seed,
         }
-        words = [f"--{name}={value}" for name, value in options.items()] + ["--shared"] * arguments.shared
+        words = [f"--{name}={value}" for name, value in options.items()]
         self.fuzzer = subprocess.Popen(["stonework-lab", "nbd-fuzz", f"{scratch}/{self.name}", *words])
 
     def attach(self, gateway, *options):
@@ -98,6 +98,10 @@ def stop(volume):
 @fault
 def gateway(volume):
     crash([f"gateway-{volume.holder}"])
+    # The crash has shut its sharers out.
+    for each in volumes * arguments.shared:
+        targets = [each.attach(it, "--mode", "shared", *["--force"] * (it == each.holder)) for it in (0, 1)]
+        each.publish(*(f"{target} rw" for target in targets))
 
 
 @fault

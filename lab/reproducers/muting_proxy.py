@@ -8,7 +8,7 @@ from rig import WRITE, Nbd
 
 
 class Proxy:
-    """Drops the replies on its first connection once that has carried a request other than a read, and passes no hang-up on.
+    """Drops the replies on its first connection once that has carried a request other than a read, and passes no hang-up of it on.
 
     The first `spared` such requests do not count.
     """
@@ -44,9 +44,12 @@ class Proxy:
             while data := gateway.recv(1 << 16):
                 if not (is_first and self.is_muted.is_set()):
                     client.sendall(data)
+            if not is_first:
+                client.shutdown(socket.SHUT_RDWR)
 
     def cut(self) -> None:
         """Hangs up on the latest client alone, and lets it connect again."""
         client = self.clients[-2]
         self.may_reconnect.set()
-        client.shutdown(socket.SHUT_RDWR)
+        with suppress(OSError):
+            client.shutdown(socket.SHUT_RDWR)

@@ -3,9 +3,12 @@
 
 The old write must not land last, even if the old connection's worker is in a long turn meanwhile. No fault is injected:
 the turns are long because other guests are busy. The arguments are the number of those, and then `tcp` if wanted.
+That goes through a tunnel, unless `direct`.
 """
 
 from rig import *
+from tls import expect_proxies
+from tunnel import Tunnel
 import multiprocessing
 
 
@@ -15,13 +18,16 @@ def busy(uri):
         d.write_many(range(0, 256 << 14, 1 << 14), data)
 
 
-with Cluster(tcp="tcp" in sys.argv, direct="direct" in sys.argv) as c:
-    uri, neighbours = c.volume("guest", "16M"), []
+with Cluster(tcp="tcp" in sys.argv) as c:
+    if is_tunnelled := "tcp" in sys.argv and "direct" not in sys.argv:
+        expect_proxies(c)
+    volume = lambda *words: Tunnel(c.volume(*words)).uri if is_tunnelled else c.volume(*words)
+    uri, neighbours = volume("guest", "16M"), []
     for i in range(int(sys.argv[1]) if len(sys.argv) > 1 else 1):
-        neighbours.append(multiprocessing.Process(target=busy, args=(c.volume(f"neighbour{i}", "16M"),), daemon=True))
+        neighbours.append(multiprocessing.Process(target=busy, args=(volume(f"neighbour{i}", "16M"),), daemon=True))
         neighbours[-1].start()
     # Other guests' idle connections, so that the gateway's connections are spread over its workers as on a real host.
-    quiet = c.volume("quiet", "4M")
+    quiet = volume("quiet", "4M")
     idle = [Nbd(quiet) for _ in range(4 - len(neighbours) % 4)]
     wrong, tries, end = 0, 0, time.time() + 30
     try:

@@ -3,13 +3,19 @@
 
 The old client's last packet takes 200 ms, as it would if it were lost once. Here the kernel's pacing holds it. So the
 gateway has acknowledged the new write before it sees anything of the old one, which must not replace it.
+Unless `direct`, both come through a tunnel.
 """
 
 from rig import *
+from tls import expect_proxies
+from tunnel import Tunnel
 
 SO_MAX_PACING_RATE = 47
-with Cluster(tcp=True, direct="direct" in sys.argv) as c:
+with Cluster(tcp=True) as c:
+    if "direct" not in sys.argv:
+        expect_proxies(c)
     uri, wrong = c.volume("guest", "16M"), 0
+    uri = uri if "direct" in sys.argv else Tunnel(uri).uri
     for at in range(0, 5 * M, M):
         old = Nbd(uri)
         for _ in range(20):

@@ -2,17 +2,22 @@
 """A sharer's client repeats a write of X by itself, after another sharer has read X and written Y. Y must stay.
 
   closed  It has two connections that write, though it is told to use one. It closes the first, and repeats X on the second.
-  open    The same, but the gateway has not seen the first one end.
+  open    The same, but it is remote, and the gateway has not seen the first one end.
   merged  It repeats X on a new connection, flushes, and sends X once more as a part of a larger write.
-  werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It must stop at the error, with Y
-          in place, and is then told three times to continue. Its successor must be able to write. With `progress`, the guest
-          itself must go on. With `unsafe`, the QEMU has `cache=unsafe`. With `migrated`, it continues at the other gateway.
+  werror  It is a remote QEMU with `werror=stop`, whose connection is cut before the reply. It must stop, with Y in place,
+          and is then told three times to continue. Its successor must be able to write once it is attached anew. With `unsafe`,
+          the QEMU has `cache=unsafe`. With `migrated`, it tries to continue at the other gateway.
 
 With `changed`, each copy of the first three has another first byte, as if a guest had touched the page meanwhile.
 """
 
+from contextlib import suppress
+
+from doubts import unless_refused
 from muting_proxy import Proxy
 from rig import *
+from tls import expect_proxies
+from tunnel import Tunnel
 
 X, Y = b"X" * 4096, b"Y" * 4096
 SECOND_X, THIRD_X = (b"2" + X[1:], b"3" + X[1:]) if "changed" in sys.argv else (X, X)
@@ -20,17 +25,17 @@ SECOND_X, THIRD_X = (b"2" + X[1:], b"3" + X[1:]) if "changed" in sys.argv else (
 
 def repeat_on_another_connection(c: Cluster, uri: str, other: Nbd) -> None:
     assert subprocess.run(["nbdinfo", "--can", "multi-conn", uri]).returncode == 2, "several are allowed"
-    first, second = Nbd(uri), Nbd(uri)
-    assert second.write(4096, b"A" * 4096) == 0
+    second = Nbd(uri)
+    assert "open" in sys.argv or second.write(4096, b"A" * 4096) == 0
+    first = Nbd(uri)
     first.s.sendall(Nbd.head(WRITE, 0, 4096) + X)
     c.wait(lambda: other.read(0, 4096) == X)
     assert other.write(0, Y) == 0
     if "closed" in sys.argv:
-        first.s.shutdown(socket.SHUT_WR)
-        while first.s.recv(4096):
-            pass
-    second.write(0, SECOND_X)
-    assert second.write(4096, b"B" * 4096) == 0
+        first.s.close()
+    with suppress(EOFError, ConnectionError):
+        second.write(0, SECOND_X)
+    assert not unless_refused(uri), "the client is not refused"
 
 
 def repeat_amid_neighbours(c: Cluster, uri: str, other: Nbd) -> None:
@@ -40,7 +45,8 @@ def repeat_amid_neighbours(c: Cluster, uri: str, other: Nbd) -> None:
     assert other.write(0, Y) == 0
     first.s.close()
 
-    second = Nbd(uri)
+    if not (second := unless_refused(uri)):
+        return
     second.write(0, SECOND_X)
     second.s.sendall(Nbd.head(FLUSH, 0, 0))
     assert second.reply()[0] == 0
@@ -58,7 +64,7 @@ class Qemu:
         words = f"""qemu-system-x86_64 -accel tcg -nodefaults -display none -bios {bios} -qtest-log /dev/null
             -chardev socket,id=qtest,fd={ports_end.fileno()} -qtest chardev:qtest
             -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
-            -drive file={uri},file.reconnect-delay=86400,format=raw,if=ide,werror=stop,cache={cache}""".split()
+            -drive file={uri},file.reconnect-delay=2,format=raw,if=ide,werror=stop,cache={cache}""".split()
         c.p[name] = subprocess.Popen([*words, *more], pass_fds=[ports_end.fileno(), monitor_end.fileno()])
         self.ports.settimeout(60)
         self.monitor.settimeout(60)
@@ -81,7 +87,7 @@ class Qemu:
 
 
 def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
-    proxy = Proxy(c.port + 3)
+    proxy = Proxy(tunnel.port)
     uri = uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
     qemu = Qemu(c, "source", uri)
     # SET MULTIPLE and WRITE MULTIPLE, of eight sectors at the start of the disk.
@@ -99,15 +105,17 @@ def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
 
     if "migrated" in sys.argv:
         qemu.ask("migrate", uri=f"exec:cat > {c.d}/part && mv {c.d}/part {c.d}/state")
+        c.wait(lambda: qemu.ask("query-migrate")["status"] in ("completed", "failed"))
+    if qemu.ask("query-migrate").get("status") == "completed":
         c.wait(lambda: os.path.exists(f"{c.d}/state"))
         qemu = Qemu(c, "destination", others_uri, "-S", "-incoming", f"exec:cat {c.d}/state")
         c.wait(lambda: qemu.state() != "inmigrate")
     for _ in range(3):
         qemu.ask("cont")
         c.wait(lambda: qemu.has_written() or qemu.state() == "io-error")
-        assert qemu.has_written() or "progress" not in sys.argv, "the guest cannot go on after its error"
     c.kill("source")
     if other.read(0, 4096) == Y:
+        uri = Tunnel(c.attach("v", 0, "--mode", "shared", "--force")).uri
         assert Nbd(uri).write(0, Y[:512]) == 0, "a restarted guest cannot write those sectors"
 
 
@@ -118,8 +126,12 @@ SCHEDULES = {
     "werror": continue_after_the_error,
 }
 
-with Cluster(gateways=2, tcp=True, direct="werror" not in sys.argv) as c:
+with Cluster(gateways=2, tcp=True) as c:
+    if is_remote := sys.argv[1] in ("open", "werror"):
+        expect_proxies(c)
     c.sh("volume", "create", "v", "--size", "16M")
     uri, others_uri = (c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1))
+    if is_remote:
+        uri = (tunnel := Tunnel(uri)).uri
     SCHEDULES[sys.argv[1]](c, uri, other := Nbd(others_uri))
     verdict(other.read(0, 4096) != Y, "a repeated write took effect twice, over an acknowledged one")

@@ -8,6 +8,7 @@ With `flushed`, only the last of several tries counts, and a flush follows each.
 
 from urllib.parse import urlparse
 
+from doubts import has_doubt
 from rig import *
 
 PLACES = 16
@@ -46,6 +47,7 @@ with Cluster(tcp="tcp" in sys.argv) as c:
     if sys.argv[1] == "restart":
         c.p["g0"].terminate()
         c.p["g0"].wait()
+    c.wait(lambda: not has_doubt(c))
     c.kill("g0")
     c.start("g0")
     errors = failed_writes(qemu, 1 if "equal" in sys.argv else 2)

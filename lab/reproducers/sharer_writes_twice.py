@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A sharer's QEMU loses its connection amid a write of X, and sends that again. Meanwhile another sharer has read X and written Y.
 
-Y must stay. The QEMU may get an error for that write, and must be able to go on. The argument says how the connection is lost:
+Y must stay. The QEMU is remote, so it must be refused, and its successor must write once it is attached anew.
+The argument says how the connection is lost:
 
   crash    The gateway is killed.
   restart  The gateway is stopped by SIGTERM.
@@ -11,21 +12,26 @@ The write is one of `zeros`, if that is given. With `parts`, it is too large for
 With `exclusive`, nobody else writes, and the QEMU must get no error.
 """
 
+from doubts import unless_refused
 from muting_proxy import Proxy
 from rig import *
+from tls import expect_proxies
+from tunnel import Tunnel
 
 how, is_shared, is_zeros = sys.argv[1], "exclusive" not in sys.argv, "zeros" in sys.argv
 X, Y = bytes(4096) if is_zeros else b"X" * 4096, b"Y" * 4096
 
 with Cluster(gateways=2, tcp=True, gateway_toml=f"memory_bytes = {512 * M}") as c:
     c.sh("volume", "create", "v", "--size", "64M")
-    uri = c.attach("v", 0, "--mode", "shared" if is_shared else "exclusive")
+    expect_proxies(c)
+    tunnel = Tunnel(c.attach("v", 0, "--mode", "shared" if is_shared else "exclusive"))
+    uri = tunnel.uri
     other = Nbd(c.attach("v", 1, "--mode", "shared" if is_shared else "read-only"))
-    assert Nbd(uri).write(0, b"A" * 4096) == 0
+    assert (other if is_shared else Nbd(uri)).write(0, b"A" * 4096) == 0
 
-    proxy = Proxy(c.port + 3)
+    proxy = Proxy(tunnel.port)
     server = f"server.type=inet,server.host=127.0.0.1,server.port={proxy.listener.getsockname()[1]}"
-    options = f"driver=nbd,{server},export={uri.rsplit('/', 1)[1]},reconnect-delay=86400"
+    options = f"driver=nbd,{server},export={uri.rsplit('/', 1)[1]},reconnect-delay={3 if is_shared else 86400}"
     write = "write -z" if is_zeros else f"write -P {X[0]}"
     length = "32M" if "parts" in sys.argv else "64K"
     commands = ["-c", f"{write} 0 {length}", "-c", f"{write} 32M {length}"]
@@ -46,5 +52,9 @@ with Cluster(gateways=2, tcp=True, gateway_toml=f"memory_bytes = {512 * M}") as 
     finally:
         qemu.kill()
 
-    assert f"at offset {32 * M}" in output and (is_shared or "failed" not in output), "the QEMU could not go on"
+    if is_shared:
+        assert not unless_refused(uri), "the QEMU is not refused"
+        assert Nbd(Tunnel(c.attach("v", 0, "--mode", "shared", "--force")).uri).write(32 * M, Y) == 0
+    else:
+        assert f"at offset {32 * M}" in output and "failed" not in output, "the QEMU could not go on"
     verdict(other.read(0, 4096) != (Y if is_shared else X), "a write took effect twice, over an acknowledged one")

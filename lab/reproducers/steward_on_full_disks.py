@@ -7,6 +7,7 @@ has the steward close the log in search of room, and reads must get in between.
 import os
 import time
 
+from doubts import is_shut_out
 from rig import M, READ, WRITE, Cluster, Nbd, say, verdict
 
 BURST = 1000
@@ -27,6 +28,8 @@ with Cluster(gateway_toml="wait_for_room_seconds = 0", capacity=[256 * M] * 4 + 
         cluster.start("g0")
         cluster.wait(lambda: cluster.log("g0").count("serving shared") > attempt + 2)
         cluster.attach("shared", 0, "--mode", "shared")
+        if is_shut_out(cluster, "shared"):
+            uri = cluster.attach("shared", 0, "--mode", "shared", "--force")
         disk = Nbd(uri)
         cluster.pause("s4", "s5")
         for index in range(BURST):

@@ -147,7 +147,7 @@ def play():
             config.write("\n[store]\ncapacity_bytes = 268435456\n")
         spawn(f"proxy{index}", *proxy(index), "--upstream", f"127.0.0.1:{PORT + 20 + index}", "honest")
         start_server(index)
-    sw("join", token("gateway", "g"), "--dir", f"{DIR}/g", "--listen", f"127.0.0.1:{PORT + 3}", "--metrics", f"127.0.0.1:{PORT + 4}")
+    sw("join", token("gateway", "g"), "--dir", f"{DIR}/g", "--no-proxy", "--listen", f"127.0.0.1:{PORT + 3}", "--metrics", f"127.0.0.1:{PORT + 4}")
     start_gateway()
     until("six servers", lambda: sum(server["up"] for server in servers()) == 6)
     sw("volume", "create", "v", "--size", "4M")

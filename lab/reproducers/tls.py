@@ -1,25 +1,26 @@
 """TLS between a gateway and the raw NBD client."""
 
-import ssl
-import subprocess
-
-from rig import Nbd
-
-OPT_STARTTLS = 5
+from rig import Cluster, Nbd
+from tunnel import OPT_STARTTLS, required_tls, trusting_context
 
 
 def optional_tls(directory: str) -> str:
-    """Makes a certificate there, and returns the line for a gateway's configuration."""
-    certificate = ["-subj", "/CN=gateway", "-keyout", f"{directory}/key.pem", "-out", f"{directory}/certificate.pem"]
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *certificate], check=True, capture_output=True)
-    return f'tls = {{ certificate_file = "{directory}/certificate.pem", key_file = "{directory}/key.pem", require = false }}'
+    return required_tls(directory).replace(" }", ", require = false }")
+
+
+def expect_proxies(c: Cluster, settings: str = "sharers_are_fenced = true") -> None:
+    """Restarts g0 with TLS in place of `behind_proxy = false`. A `tunnel.Tunnel` leads plain clients to it."""
+    c.kill("g0")
+    c.edit("g0", lambda text: f"{settings}\n{required_tls(c.d)}\n" + text.replace("behind_proxy = false", ""))
+    c.start("g0")
 
 
 class TlsNbd(Nbd):
+    def __init__(self, uri: str, timeout: int = 60, opens: bool = True) -> None:
+        super().__init__(uri.replace("nbds:", "nbd:"), timeout=timeout, opens=opens)
+
     def _negotiate(self, option: int, data: bytes) -> None:
         if option == self.OPT_GO:
             super()._negotiate(OPT_STARTTLS, b"")
-            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-            self.s = context.wrap_socket(self.s)
+            self.s = trusting_context().wrap_socket(self.s)
         super()._negotiate(option, data)

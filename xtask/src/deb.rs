@@ -91,6 +91,14 @@ fn lay_out_tree(tree: &Path, binary: &Path) -> Result<()> {
         &root().join("deploy/alerts.yml"),
         &share.join("stonework/alerts.yml"),
     )?;
+    copy(
+        &root().join("deploy/pacemaker/fence_stonework"),
+        &tree.join("usr/sbin/fence_stonework"),
+    )?;
+    copy(
+        &root().join("deploy/pacemaker/fence_stonework.8"),
+        &share.join("man/man8/fence_stonework.8"),
+    )?;
     copy(&root().join("CHANGELOG.md"), &documents.join("NEWS"))?;
     copy(&root().join("SECURITY.md"), &documents.join("SECURITY.md"))?;
 

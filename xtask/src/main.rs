@@ -220,6 +220,7 @@ fn build_tests() -> Result<Command> {
     run(&mut cargo(
         "build --workspace --bins --examples --tests --test end_to_end --test cross_check",
     ))?;
+    packages::unpack_pacemaker()?;
     let cores = std::thread::available_parallelism()?.get();
     let mut tests = cargo("test --workspace --no-fail-fast");
     tests
@@ -243,6 +244,7 @@ fn script(arguments: &str) -> Command {
         .arg("-B")
         .args(arguments.split(' '))
         .env("STONEWORK_OLD_BINARY", release_0_1::program())
+        .env("STONEWORK_PACEMAKER", packages::pacemaker())
         .env("PATH", path);
     python
 }

@@ -119,6 +119,26 @@ pub fn postgresql() -> Result<PathBuf> {
     Ok(directory)
 }
 
+/// The directory in which Pacemaker and the packages that it lacks here are unpacked. Installing them would start a cluster.
+pub fn pacemaker() -> PathBuf {
+    unpacked().join("pacemaker")
+}
+
+pub fn unpack_pacemaker() -> Result<()> {
+    let directory = pacemaker();
+    if !directory.exists() {
+        crate::run(apt_get_as_root().arg("update"))?;
+        let plan =
+            "install --simulate --reinstall --no-install-recommends pacemaker pacemaker-cli-utils";
+        let plan = crate::output(Command::new("apt-get").args(plan.split(' ')))?;
+        let packages =
+            (plan.lines()).filter_map(|line| line.strip_prefix("Inst ")?.split(' ').next());
+        let packages = Vec::from_iter(packages.map(str::to_owned));
+        fs::rename(extract(&packages)?.path().join("files"), &directory)?;
+    }
+    Ok(())
+}
+
 pub fn install_for_benchmarks() -> Result<()> {
     install(FOR_BENCHMARKS).map(drop)
 }

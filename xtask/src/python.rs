@@ -38,7 +38,8 @@ pub fn schemathesis() -> Result<PathBuf> {
 
 pub fn lint() -> Result<()> {
     let linters = install(&LINTERS)?;
-    let files = output(Command::new("git").args(["ls-files", "*.py"]))?;
+    let files =
+        output(Command::new("git").args(["ls-files", "*.py", "deploy/pacemaker/fence_stonework"]))?;
     let is_linted = |file: &&str| !UNLINTED.lines().any(|unlinted| unlinted == *file);
     let linted = files.lines().filter(is_linted);
     let typed = linted.clone().filter(|file| !file.starts_with(UNTYPED));

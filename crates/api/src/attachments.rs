@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use stonework_control::message::AdminRequest;
-use stonework_control::{RefusalKind, VolumeView};
+use stonework_control::{RefusalKind, ShutOut, VolumeView};
 use stonework_map::Access;
 
 use crate::caller::{Caller, reply};
@@ -64,6 +64,14 @@ pub(crate) async fn attach(
         let volume = reply!(reply, Volume);
         if force {
             check_fence(&volume)?;
+        }
+        let own = volume.attachments.iter().find(|it| it.node == host);
+        if own.is_some_and(|it| it.shut_out == Some(ShutOut::Remote)) {
+            let message = ShutOut::Remote.explain(&volume.name, &host);
+            return Err(Error::new(
+                RefusalKind::Invalid,
+                format!("{message}; the attachment stays until you delete it"),
+            ));
         }
         // A standby may take over between two questions.
         let is_meant = |it: &Attachment| {

@@ -258,11 +258,14 @@ pub struct Attachment {
     pub serving: bool,
     /// The NBD address. It is a secret: whoever knows it and can reach the gateway can use the volume.
     pub uri: Option<String>,
+    /// If the host refuses clients of a shared volume: which, why, and what to do.
+    pub shut_out: Option<String>,
 }
 
 impl From<control::AttachmentView> for Attachment {
     fn from(view: control::AttachmentView) -> Self {
         Self {
+            shut_out: view.shut_out.map(|it| it.explain("VOLUME", &view.node)),
             host: view.node,
             mode: match view.access {
                 _ if view.standby => Mode::Standby,

@@ -62,6 +62,7 @@ impl Watch {
                 seen = 0;
             }
             let serving = open.iter().map(|attachment| Serving {
+                shut_out: None,
                 size_bytes: attachment.size_bytes(),
                 reconnects_below_bytes: 0,
                 attachment: attachment.id(),

@@ -5,6 +5,7 @@
 //! is answered with the signed records that servers will ask to see.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use stonework_map::{Access, Credentials, PinId, SignedCredentials, VolumeId};
 
 use crate::{AttachmentId, Capability, Role};
@@ -96,6 +97,40 @@ pub struct Serving {
     pub reconnects_below_bytes: u64,
     /// Where a guest finds the volume. It includes the [`Capability`].
     pub uri: Option<String>,
+    /// Whom the gateway refuses, if the attachment is shared.
+    pub shut_out: Option<ShutOut>,
+}
+
+/// The NBD clients that a gateway refuses on a shared attachment, since they could undo another sharer's write.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ShutOut {
+    /// This process, which is its own guest, has lost a connection with a write in doubt.
+    Guest(String),
+    /// All clients, because this one has, and the gateway cannot tell its guest from a new one.
+    All(String),
+    /// All clients, because they may be on other hosts, and the gateway lacks `sharers_are_fenced`.
+    Remote,
+}
+
+impl ShutOut {
+    /// What has happened, and what the admin should do.
+    pub fn explain(&self, volume: &str, node: &str) -> String {
+        let cause = "lost its connection with a write in doubt";
+        match self {
+            Self::Guest(client) => format!(
+                "{client} on {node} is shut out of {volume}, since it {cause}; stop that guest and start it anew"
+            ),
+            Self::All(client) => format!(
+                "all clients of {node} are shut out of {volume}, since {client} {cause}; stop its guest, and start \
+                 that anew with the URI of `stonework volume attach {volume} --node {node} --mode shared --force`"
+            ),
+            Self::Remote => format!(
+                "{node} cannot serve {volume} as a shared volume, since its clients may be on other hosts; give each \
+                 guest's host a gateway, or set `sharers_are_fenced = true` if hosts are fenced by `volume detach`"
+            ),
+        }
+    }
 }
 
 /// A [`FoundAttachment`] as it travels.

@@ -34,7 +34,9 @@ mod volume_usage;
 mod waiting;
 
 pub use address::{ManagerAddress, has_port};
-pub use attachment::{Attachment, Attachments, FoundAttachment, Proof, Serving, SignedAttachment};
+pub use attachment::{
+    Attachment, Attachments, FoundAttachment, Proof, Serving, ShutOut, SignedAttachment,
+};
 pub use capability::Capability;
 pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};

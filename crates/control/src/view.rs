@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use stonework_map::{Access, Code, GroupId, Limits, PublicKey, ServerId, VolumeId};
 
-use crate::{VolumeIo, VolumeUsage};
+use crate::{ShutOut, VolumeIo, VolumeUsage};
 
 /// What an admin chooses about a new volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,6 +134,8 @@ pub struct AttachmentView {
     pub serving: bool,
     /// Where a guest finds it. Whoever knows this and can reach the gateway can use the volume.
     pub uri: Option<String>,
+    /// Whom the gateway refuses, if the attachment is shared.
+    pub shut_out: Option<ShutOut>,
 }
 
 /// The kinds of node that hold no data.

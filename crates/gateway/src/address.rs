@@ -17,6 +17,16 @@ const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'-')
     .remove(b'_');
 
+/// A client that adds this to the export's name says that its guest ends with its process.
+pub(crate) const GUEST_SUFFIX: &str = "-guest";
+
+/// The URI of a shared attachment for a process that is its own guest, as a QEMU is. If that is shut out,
+/// another process may take its place.
+pub fn guest_uri(uri: &str) -> String {
+    let (start, query) = uri.split_at(uri.find('?').unwrap_or(uri.len()));
+    format!("{start}{GUEST_SUFFIX}{query}")
+}
+
 /// Where clients are sent. A gateway that listens in several ways prefers the first of these.
 pub(crate) enum Address {
     OwnSocket(Arc<Sockets>),
@@ -40,6 +50,14 @@ impl Address {
             bound.set_ip(facing.unwrap_or(loopback));
         }
         Self::Tcp(bound)
+    }
+
+    /// Whether the clients that are sent here may be on other hosts.
+    pub fn may_be_remote(&self, behind_proxy: Option<bool>) -> bool {
+        match self {
+            Self::Tcp(address) => behind_proxy != Some(false) || !address.ip().is_loopback(),
+            _ => behind_proxy == Some(true),
+        }
     }
 
     /// The attachment's URI. There is none while the attachment's own socket is missing.

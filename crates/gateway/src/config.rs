@@ -74,11 +74,15 @@ pub struct Config {
     /// name, including a guest that was fenced. This is for trials, and by default there are none.
     #[serde(default)]
     pub named_volumes: Vec<String>,
-    /// Whether a proxy or a tunnel may stand between the gateway and its clients. Only an
-    /// attachment's newest connection may then write, and an older one that tries is hung up on.
-    /// By default, that is assumed of TCP and not of Unix sockets.
+    /// Whether a proxy or a tunnel may stand between the gateway and its clients. They must then use TLS,
+    /// and only an attachment's newest connection may write. By default, that is assumed of TCP and not of
+    /// Unix sockets.
     pub behind_proxy: Option<bool>,
-    /// Where to note the writes to shared volumes that their clients may send again. By default, the
+    /// Whether a sharer's host is always fenced by `volume detach` before others take over its work. Only then
+    /// may a shared volume's clients be on other hosts, or behind a proxy, where their death would not show.
+    #[serde(default)]
+    pub sharers_are_fenced: bool,
+    /// Where to note which clients of shared volumes have a write in doubt. By default, the
     /// directory that systemd provides, and otherwise one beside `key_file`.
     pub state_dir: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
@@ -167,6 +171,7 @@ impl Config {
             unix_socket: None,
             named_volumes: Vec::new(),
             behind_proxy: None,
+            sharers_are_fenced: false,
             state_dir: None,
             metrics: None,
             metrics_token_file: None,
@@ -216,6 +221,10 @@ impl Config {
             .is_some_and(|tls| tls.client_ca_file.is_some() && !tls.require)
         {
             "`client_ca_file` keeps nobody out unless `require` is true"
+        } else if self.behind_proxy.unwrap_or(!self.listen.is_empty()) && !self.requires_tls() {
+            "without TLS, a proxy or a tunnel could deliver a departed client's write on top of a \
+             newer one\nhint: if every client connects directly, set `behind_proxy = false`; \
+             otherwise require TLS with a [tls] table"
         } else {
             return self.tls.iter().try_for_each(|it| it.load().map(drop));
         };

@@ -22,7 +22,8 @@ use stonework_nbd::DirtyBitmap;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
-use crate::ledger::Ledger;
+use crate::sharers::Sharers;
+use crate::sole_writer::SoleWriter;
 
 pub(crate) const TOO_MANY_VOLUMES: &str =
     "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
@@ -37,8 +38,9 @@ pub(crate) struct Export {
     pub claims: Claims,
     /// Only its worker adds to this, and other threads read it about once a second.
     io: Mutex<VolumeIo>,
-    /// Only a shared attachment has one.
-    pub ledger: Option<Ledger>,
+    /// Only a shared attachment has these.
+    pub sharers: Option<Arc<Sharers>>,
+    pub sole_writer: SoleWriter,
     reconnects_below_bytes: AtomicU64,
 }
 
@@ -77,7 +79,7 @@ impl Export {
         stonework_nbd::Export {
             size_bytes: self.attachment.size_bytes(),
             read_only: access == Access::ReadOnly,
-            // A sharer's second copy may come on another connection before the first is seen to end.
+            // A client with several connections may repeat a write on one while another stays open.
             multi_connection: path == Path::Direct && access != Access::Shared,
             // A sharer can write only whole sectors. But a client that is told so may read, patch and
             // rewrite a sector, and so silently undo another sharer's write. It must get an error.
@@ -198,7 +200,7 @@ impl Exports {
         listed: &control::Attachment,
         attachment: Attachment,
         worker: usize,
-        ledger: Option<Ledger>,
+        sharers: Option<Arc<Sharers>>,
     ) -> Arc<Export> {
         let export = Arc::new(Export {
             block_bytes: attachment.credentials().volume.block_bytes as usize,
@@ -206,7 +208,8 @@ impl Exports {
             worker,
             account: Account::new(self.budget.clone()),
             claims: Claims::new(*lock(&self.retired_at)),
-            ledger,
+            sharers,
+            sole_writer: SoleWriter::default(),
             io: Mutex::default(),
             reconnects_below_bytes: AtomicU64::new(0),
         });
@@ -230,6 +233,18 @@ impl Exports {
     /// How many attachments are on offer.
     pub fn count(&self) -> usize {
         self.offered().len()
+    }
+
+    /// How many attachments have shut a client out.
+    pub fn count_shut_out(&self) -> usize {
+        let table = self.table();
+        let exports = table
+            .iter()
+            .flat_map(Table::values)
+            .flat_map(|it| &it.export);
+        exports
+            .filter_map(|it| it.sharers.as_ref()?.shut_out())
+            .count()
     }
 
     /// Each open attachment, with its volume's name and all its I/O so far.

@@ -21,24 +21,24 @@ mod busy_poll;
 mod config;
 mod connections;
 mod disconnects;
+mod doubt_file;
 mod error;
 mod exports;
-mod ledger;
 mod listener;
 mod loopback;
 mod metrics;
 mod metrics_report;
 mod parts;
-mod pieces;
+mod peer;
 mod proof_file;
 mod readiness;
-mod refusals;
-mod resends;
 mod session;
 #[cfg(test)]
 mod session_tests;
+mod sharers;
 mod socket;
 mod sockets;
+mod sole_writer;
 mod watcher;
 mod worker;
 mod worker_handle;
@@ -50,11 +50,11 @@ use std::sync::atomic::AtomicBool;
 use stonework_client::{Helpers, Uplink};
 use stonework_control::{ManagerClient, load_key};
 
+pub use address::guest_uri;
 use budget::Budget;
 pub use config::{Config, DEFAULT_SOCKET_DIR, TlsConfig};
 pub use error::Error;
 use exports::Exports;
-use ledger::Ledgers;
 use listener::Listener;
 use session::SessionContext;
 pub use sockets::MAX_SOCKET_DIR_BYTES;
@@ -80,6 +80,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         tls,
         tls_policy: config.tls_policy(),
         behind_proxy: config.behind_proxy,
+        sharers_are_fenced: config.sharers_are_fenced,
         wait_for_room: std::time::Duration::from_secs(config.wait_for_room_seconds),
     });
 
@@ -100,12 +101,10 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         )
     };
     let _metrics = config.metrics.map(serve_metrics).transpose()?;
-    let ledgers = Arc::new(Ledgers::new(config.state_dir()));
     let watcher = Watcher::new(
         manager,
         key.public(),
         exports.clone(),
-        ledgers.clone(),
         pool.workers(),
         &listener,
         &config,
@@ -116,6 +115,5 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     pool.wind_down();
     exports.close();
     drop(pool);
-    ledgers.close();
     result
 }

@@ -1,8 +1,7 @@
-//! Asks the kernel how much a TCP client on this host has yet to read.
+//! Asks the kernel about the socket of a TCP client on this host.
 //!
-//! TCP's acknowledgments show only that bytes have reached the client's host. The client may give up without
-//! reading them, and [send a write again](crate::resends) whose reply is among them. The messages here are
-//! those of `sock_diag(7)`.
+//! The gateway's own end shows only that bytes have reached the client's host, and shows no hang-up that waits
+//! behind unread data. The messages here are those of `sock_diag(7)`.
 
 use std::io::Read;
 use std::net::{IpAddr, SocketAddr};
@@ -12,12 +11,16 @@ use socket2::{Socket, Type};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const REQUEST_BYTES: usize = 72;
+const TCP_ESTABLISHED: u8 = 1;
 const TCP_LISTEN: u8 = 10;
+const INET_DIAG_SHUTDOWN: u16 = 8;
+const RCV_SHUTDOWN: u8 = 1;
 
-/// Where the answer has `nlmsg_type`, `idiag_state` and `idiag_rqueue`.
+/// Where the answer has `nlmsg_type`, `idiag_state`, `idiag_rqueue`, and the type and value of its first attribute.
 const TYPE_OFFSET: usize = 4;
 const STATE_OFFSET: usize = 17;
 const UNREAD_OFFSET: usize = 72;
+const ATTRIBUTE_OFFSET: usize = 90;
 
 thread_local! {
     static KERNEL: Option<Socket> = Socket::new(
@@ -28,8 +31,17 @@ thread_local! {
     .ok();
 }
 
-/// The bytes that wait in the client's socket, unless that is on another host or the kernel does not tell.
-pub(crate) fn unread_bytes(client: SocketAddr, gateway: SocketAddr) -> Option<u64> {
+/// A client's socket.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct FarEnd {
+    pub unread_bytes: u64,
+    /// Whether each of its sides is open.
+    pub sends: bool,
+    pub listens: bool,
+}
+
+/// The client's socket, unless that is on another host or has been reset, or the kernel does not tell.
+pub(crate) fn find(client: SocketAddr, gateway: SocketAddr) -> Option<FarEnd> {
     let mut buffer = [0; 256];
     let length = KERNEL.with(|kernel| {
         let mut kernel = kernel.as_ref()?;
@@ -42,7 +54,15 @@ pub(crate) fn unread_bytes(client: SocketAddr, gateway: SocketAddr) -> Option<u6
     // Where there is no such connection, the kernel tells of whoever listens on its port.
     let is_found = answer[TYPE_OFFSET..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes())
         && answer[STATE_OFFSET] != TCP_LISTEN;
-    is_found.then_some(unread_bytes.into())
+    let sends = answer[STATE_OFFSET] == TCP_ESTABLISHED;
+    // What remains of a socket that has been closed has no attributes.
+    let shutdown = (answer.get(ATTRIBUTE_OFFSET..))
+        .and_then(|it| it.strip_prefix(&INET_DIAG_SHUTDOWN.to_ne_bytes())?.first());
+    is_found.then_some(FarEnd {
+        unread_bytes: unread_bytes.into(),
+        sends,
+        listens: shutdown.map_or(sends, |it| it & RCV_SHUTDOWN == 0),
+    })
 }
 
 fn request(client: SocketAddr, gateway: SocketAddr) -> Vec<u8> {
@@ -77,7 +97,7 @@ fn request(client: SocketAddr, gateway: SocketAddr) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{Shutdown, TcpListener, TcpStream};
 
     use super::*;
 
@@ -90,8 +110,15 @@ mod tests {
         accepted.write_all(b"reply").unwrap();
         stream.read_exact(&mut [0; 2]).unwrap();
 
-        assert_eq!(unread_bytes(client, gateway), Some(3));
-        assert_eq!(unread_bytes(client, client), None);
-        assert_eq!(unread_bytes(gateway, gateway), None);
+        assert_eq!(find(client, client), None);
+        assert_eq!(find(gateway, gateway), None);
+        let look = || find(client, gateway).map(|it| (it.unread_bytes, it.sends, it.listens));
+        assert_eq!(look(), Some((3, true, true)));
+        stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(look(), Some((3, false, true)));
+        stream.shutdown(Shutdown::Both).unwrap();
+        assert_eq!(look(), Some((3, false, false)));
+        drop(stream);
+        assert_eq!(look(), None, "the unread bytes are gone");
     }
 }

@@ -38,7 +38,8 @@ pub(crate) enum Step {
 pub(crate) struct Parts {
     kind: Kind,
     block_bytes: u64,
-    cookie: u64,
+    /// The request's number on its connection.
+    pub number: u64,
     /// `None` once the reply has begun.
     ticket: Option<Ticket>,
     /// The bytes that no part has covered yet.
@@ -46,7 +47,6 @@ pub(crate) struct Parts {
     /// The length of the part of a write whose data is on its way, or 0.
     arriving_bytes: u64,
     has_begun: bool,
-    has_ended_a_part: bool,
     /// Whether this is a write of zeros, for which the client sends no data.
     is_zeroing: bool,
     /// What the session is charged for the part in hand.
@@ -62,12 +62,11 @@ impl Parts {
         Self {
             kind,
             block_bytes,
-            cookie: ticket.cookie(),
+            number: 0,
             ticket: Some(ticket),
             rest: bytes,
             arriving_bytes: 0,
             has_begun: false,
-            has_ended_a_part: false,
             is_zeroing: false,
             part_weight_bytes: None,
             record: None,
@@ -93,14 +92,6 @@ impl Parts {
             }
             None => least_bytes.max(Kind::Write.weight_of(self.arriving_bytes)),
         }
-    }
-
-    pub fn cookie(&self) -> u64 {
-        self.cookie
-    }
-
-    pub fn has_ended_a_part(&self) -> bool {
-        self.has_ended_a_part
     }
 
     pub fn has_part_in_hand(&self) -> bool {
@@ -185,7 +176,7 @@ impl Parts {
         record: Option<WriteRecord>,
         nbd: &mut Connection,
     ) -> io::Result<()> {
-        (self.part_weight_bytes, self.has_ended_a_part) = (None, true);
+        self.part_weight_bytes = None;
         match result {
             Ok(Reply::Read { data, .. }) => {
                 if let Some(ticket) = self.ticket.take() {

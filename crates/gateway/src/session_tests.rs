@@ -20,8 +20,8 @@ use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
 use crate::disconnects::Path;
 use crate::exports::{Export, Exports, Lookup};
-use crate::ledger::Ledger;
 use crate::session::{RequestTicket, Session, SessionContext};
+use crate::sharers::Sharers;
 use crate::socket::{Socket, Stream};
 use crate::worker_handle::WorkerHandle;
 
@@ -129,17 +129,18 @@ impl Gateway {
     }
 
     fn with_budget(path: Path, budget: Arc<Budget>) -> Self {
-        Self::with_ledger(path, budget, None)
+        Self::with_sharers(path, budget, None)
     }
 
-    fn with_ledger(path: Path, budget: Arc<Budget>, ledger: Option<Ledger>) -> Self {
+    fn with_sharers(path: Path, budget: Arc<Budget>, sharers: Option<Arc<Sharers>>) -> Self {
         let exports = Arc::new(Exports::new(budget.clone(), vec!["v".into()]));
-        let export = exports.insert(&listed(1), attachment(), 0, ledger);
+        let export = exports.insert(&listed(1), attachment(), 0, sharers);
         let context = Arc::new(SessionContext {
             exports,
             tls: None,
             tls_policy: TlsPolicy::Off,
             behind_proxy: Some(path == Path::Proxied),
+            sharers_are_fenced: true,
             wait_for_room: Duration::ZERO,
         });
         Self {
@@ -203,10 +204,12 @@ impl Gateway {
             client,
             far_end,
             skipped: Duration::ZERO,
+            is_open: false,
         };
         let choice = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v";
         assert!(guest.send(&[choice, behind].concat()).is_empty());
-        assert!(guest.has_output());
+        guest.is_open = guest.has_output() && guest.session.attachment().is_some();
+        assert!(guest.is_open || self.export.sharers.is_some());
         guest
     }
 }
@@ -226,6 +229,8 @@ struct Guest {
     far_end: Option<TcpStream>,
     /// How far the session's clock is ahead.
     skipped: Duration,
+    /// Whether its choice of the volume was granted at once.
+    is_open: bool,
 }
 
 fn encode(command: u16, offset: u64, length: u32, data: &[u8]) -> Vec<u8> {

@@ -60,8 +60,6 @@ struct InFlightRequest {
     start: RequestStart,
     /// When its attempt began, if that is a sharer's retry and may force a close.
     forced_at: Option<Instant>,
-    /// How many of its bytes had taken effect at the last review, and since when.
-    done: (u64, Instant),
 }
 
 struct SessionEntry {
@@ -72,21 +70,6 @@ struct SessionEntry {
     is_active: bool,
     /// Whether the session is in the count of connections in the worker's handle.
     is_counted: bool,
-    /// Whether its writes have been orphaned, since its client is lost.
-    is_orphaned: bool,
-}
-
-impl SessionEntry {
-    fn orphan_writes_if_lost(
-        &mut self,
-        token: Token,
-        requests: &FxHashMap<RequestId, InFlightRequest>,
-    ) {
-        if self.session.has_lost_sharer() && !std::mem::replace(&mut self.is_orphaned, true) {
-            let own = requests.values().filter(|it| it.session == token);
-            own.for_each(|it| it.ticket.progress.orphan());
-        }
-    }
 }
 
 pub(crate) struct Worker {
@@ -186,13 +169,6 @@ impl Worker {
     }
 
     fn turn(&mut self, now: Instant) {
-        // If this process was paused, the servers' answers may be for a sharer that has long been dead.
-        let is_ending =
-            |token| (self.sessions.get(token)).is_some_and(|it| it.session.has_ending_sharer());
-        if self.active.iter().any(is_ending) {
-            self.receive_requests(now);
-        }
-
         // Requests that the servers have answered get their replies first, so that they do not wait
         // while new writes are sealed.
         if !self.active.is_empty() {
@@ -236,7 +212,7 @@ impl Worker {
         }
         if self.review_at <= now {
             self.review_at = now + ROOM_RETRY_INTERVAL;
-            self.abandon_stalled_writes(now);
+            self.abandon_hopeless_writes();
             self.withdraw_unwanted_writes(now);
             self.retry_writes(now);
         }
@@ -246,15 +222,15 @@ impl Worker {
         let mut overdue = BTreeSet::new();
         for mut write in std::mem::take(&mut self.waiting_for_room) {
             let is_overdue = self.is_overdue(&write, now);
-            if self.is_unwanted(&write, now) {
+            if self.is_unwanted(&write) {
                 self.finish(write, Err(Error::Full), now);
             } else if !self.sessions[&write.session].session.is_sharer() {
-                self.start([write], now);
+                self.start([write]);
             } else if !is_overdue || self.retry_overdue_at <= now {
                 overdue.extend(is_overdue.then_some(write.session));
                 write.forced_at = (self.rest_until <= now).then_some(now);
                 write.ticket.progress.set_patient(write.forced_at.is_none());
-                self.start([write], now);
+                self.start([write]);
             } else {
                 self.waiting_for_room.push(write);
             }
@@ -278,32 +254,22 @@ impl Worker {
         }
     }
 
-    fn is_unwanted(&self, write: &InFlightRequest, now: Instant) -> bool {
-        let waited =
-            (write.start.refused_at).map_or(Duration::ZERO, |_| now - write.start.started_at);
-        write.ticket.progress.is_abandoned()
-            || (self.sessions[&write.session].session).gives_up(&write.ticket, waited)
+    fn is_unwanted(&self, write: &InFlightRequest) -> bool {
+        (self.sessions[&write.session].session).gives_up(&write.ticket)
     }
 
     fn is_overdue(&self, write: &InFlightRequest, now: Instant) -> bool {
         (write.start.refused_at).is_some_and(|it| now - it >= self.context.wait_for_room)
     }
 
-    /// Whatever a dead sharer's write waits for, it must not land on a survivor's when that wait ends.
-    fn abandon_stalled_writes(&mut self, now: Instant) {
+    /// A sharer's write that may store nothing more must not hold up a new connection, or the gateway's stop.
+    fn abandon_hopeless_writes(&self) {
         for write in (self.in_flight_requests.values()).chain(&self.waiting_for_room) {
-            (self.sessions[&write.session].session).review_presence(&write.ticket, now);
-        }
-        for write in self.in_flight_requests.values_mut() {
-            let (ticket, session) = (&write.ticket, &self.sessions[&write.session].session);
-            if !session.is_sharer() || !ticket.request.is_change() {
-                continue;
-            }
-            if write.done.0 != ticket.progress.done_bytes() {
-                write.done = (ticket.progress.done_bytes(), now);
-            }
-            if write.start.started_at + MIN_ROOM_PATIENCE <= now {
-                session.review_stalled(ticket, now - write.done.1);
+            if self.sessions[&write.session]
+                .session
+                .is_hopeless(&write.ticket)
+            {
+                write.ticket.progress.orphan();
             }
         }
     }
@@ -314,10 +280,7 @@ impl Worker {
         let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
         for write in self.in_flight_requests.values() {
             if write.start.refused_at.is_some() || write.start.started_at + patience <= now {
-                write
-                    .ticket
-                    .progress
-                    .withdraw(|| self.is_unwanted(write, now));
+                write.ticket.progress.withdraw(|| self.is_unwanted(write));
             }
         }
     }
@@ -372,7 +335,6 @@ impl Worker {
             timer: None,
             is_active: false,
             is_counted: true,
-            is_orphaned: false,
         };
         self.sessions.insert(token, entry);
         self.activate(token);
@@ -409,7 +371,6 @@ impl Worker {
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
                     forced_at: None,
-                    done: (0, now),
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -417,31 +378,26 @@ impl Worker {
                 }
             };
             entry.session.receive(&self.context, now, &mut route);
-            entry.orphan_writes_if_lost(token, &self.in_flight_requests);
         }
 
         // Requests that leave together come back together. If they are most of what the guests have
         // in flight, the worker would be idle while the servers work, and the other way round. So
         // half of the reads are sent ahead.
         if reads.len() >= MIN_READS_TO_SPLIT && reads.len() > 2 * self.in_flight_requests.len() {
-            self.start(reads.drain(..reads.len() / 2), now);
+            self.start(reads.drain(..reads.len() / 2));
             self.network.turn();
         }
-        self.start(reads.drain(..), now);
-        self.start(others.drain(..), now);
+        self.start(reads.drain(..));
+        self.start(others.drain(..));
         self.new_reads = reads;
         self.new_others = others;
     }
 
-    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>, now: Instant) {
+    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>) {
         for in_flight in requests {
             let session = &self.sessions[&in_flight.session].session;
             let attachment = session.attachment();
             let attachment = attachment.expect("a session with requests has a volume");
-            if session.has_lost_sharer() {
-                in_flight.ticket.progress.orphan();
-            }
-            session.review_presence(&in_flight.ticket, now);
             let request = in_flight.ticket.request.clone();
             let id = (self.network).attempt(attachment, request, in_flight.ticket.progress.clone());
             self.in_flight_requests.insert(id, in_flight);
@@ -470,7 +426,7 @@ impl Worker {
             }
             let is_sharer = self.sessions[&in_flight.session].session.is_sharer();
             if (is_sharer || !self.is_overdue(&in_flight, now))
-                && !self.is_unwanted(&in_flight, now)
+                && !self.is_unwanted(&in_flight)
                 && !in_flight.ticket.progress.is_in_doubt()
             {
                 return self.waiting_for_room.push(in_flight);
@@ -510,7 +466,6 @@ impl Worker {
             };
             entry.is_active = false;
             entry.session.send(&self.context, now);
-            entry.orphan_writes_if_lost(token, &self.in_flight_requests);
 
             let destination = entry.session.destination();
             let due = entry

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use stonework_control::{AttachmentId, Serving};
+use stonework_control::{AttachmentId, Serving, ShutOut};
 
 use crate::liveness::MAX_SILENCE;
 use crate::long_polls::Link;
@@ -28,6 +28,7 @@ struct Progress {
     revision: u64,
     size_bytes: u64,
     reconnects_below_bytes: u64,
+    shut_out: Option<ShutOut>,
 }
 
 #[derive(Default)]
@@ -82,6 +83,10 @@ impl Watchers {
             revision: it.revision,
             size_bytes: it.size_bytes,
             reconnects_below_bytes: it.reconnects_below_bytes,
+            shut_out: it.shut_out.filter(|it| match it {
+                ShutOut::Guest(client) | ShutOut::All(client) => is_printable(client),
+                ShutOut::Remote => true,
+            }),
         };
         watcher.progress = Some(
             own.clone()
@@ -249,6 +254,12 @@ impl Watchers {
             .filter(|_| self.is_up(node, now))
     }
 
+    /// Whom the node refuses on an attachment that it serves.
+    pub(crate) fn shut_out(&self, node: &str, id: AttachmentId, now: Instant) -> Option<&ShutOut> {
+        self.serving(node, id, now)?;
+        (self.by_node[node].progress.as_ref()?.get(&id)?.shut_out).as_ref()
+    }
+
     /// Keeps count of an ephemeral client's absence, and returns whether the client should be
     /// removed.
     pub(crate) fn review_absence(&mut self, node: &str, is_listening: bool, now: Instant) -> bool {
@@ -302,11 +313,13 @@ mod tests {
             size_bytes: 0,
             reconnects_below_bytes: 0,
             uri: Some("bad\nuri".into()),
+            shut_out: Some(ShutOut::All("bad\nname".into())),
         });
         let mut watchers = Watchers::default();
         watchers.handle_watch("a", 7, (now, now), serving.into(), &[own].into());
 
         assert_eq!(watchers.serving("a", own, now), Some(&None));
+        assert_eq!(watchers.shut_out("a", own, now), None);
         assert_eq!(watchers.serving("a", foreign, now), None);
         assert_eq!(watchers.serving("a", own, now + MAX_SILENCE), None);
     }

@@ -168,13 +168,6 @@ pub struct Ticket {
     pub(crate) length_bytes: u32,
 }
 
-impl Ticket {
-    /// The client's name for the request. It may use the name again once it has had the reply.
-    pub fn cookie(&self) -> u64 {
-        self.cookie
-    }
-}
-
 /// A stretch of an export that is all data or all hole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {

@@ -36,6 +36,7 @@
 mod buffers;
 mod connection;
 mod contexts;
+mod doubts;
 mod event;
 mod negotiation;
 mod probe;
@@ -43,6 +44,7 @@ mod transmission;
 pub mod wire;
 
 pub use connection::Connection;
+pub use doubts::{Client, Doubts, Slot, Verdict};
 pub use event::{
     Command, DirtyBitmap, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy,
     Violation,

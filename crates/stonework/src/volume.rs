@@ -10,8 +10,9 @@ use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
     AttachmentView, Error, ManagerClient, NewSize, NodeView, Placement, Refusal, RefusalKind, Role,
-    Size, VolumeSpec, VolumeView, Waiting,
+    ShutOut, Size, VolumeSpec, VolumeView, Waiting,
 };
+use stonework_gateway::guest_uri;
 use stonework_map::{Access, Code, Limits};
 
 use crate::admin::Admin;
@@ -197,6 +198,10 @@ struct Attach {
     /// are fenced, so no further write of theirs is acknowledged
     #[arg(long)]
     force: bool,
+    /// With --mode shared: the process that opens the URI is the guest itself, as a QEMU is and a storage
+    /// daemon is not. If it is shut out, a new process may then take its place. --libvirt implies this
+    #[arg(long)]
+    guest: bool,
     /// In place of the URI, print libvirt's XML for a virtio disk of this name, such as vda
     #[arg(long, value_name = "DISK", value_parser = libvirt::parse_target)]
     libvirt: Option<String>,
@@ -520,6 +525,7 @@ fn attach(
         mode,
         standby,
         force,
+        guest,
         libvirt,
         wait,
     }: Attach,
@@ -547,6 +553,15 @@ fn attach(
         )
         .hint("name a gateway of `stonework node list`, and give neither --json nor --wait 0")
     );
+    ensure!(
+        !guest || access == Access::Shared && !admin.json,
+        Refusal::new(
+            RefusalKind::Invalid,
+            "--guest changes the URI that is printed for a sharer"
+        )
+        .hint("give --mode shared, and not --json")
+    );
+    let is_guest = access == Access::Shared && (guest || libvirt.is_some());
     // A takeover cannot be undone, since its fence is for good.
     let is_undoable = waits
         && !force
@@ -594,8 +609,17 @@ fn attach(
                 )
             )
         );
+        if let Some(shut_out) = &attachment.shut_out {
+            let text = shut_out.explain(&name, &node);
+            if *shut_out == ShutOut::Remote {
+                undo_after.map(|it| manager.undo_attach(&name, &node, it));
+                bail!(Refusal::new(RefusalKind::Invalid, text));
+            }
+            drop(writeln!(std::io::stderr(), "warning: {text}"));
+        }
         if attachment.serving || !waits {
-            let address = match (&attachment.uri, &libvirt) {
+            let uri = (attachment.uri.clone()).map(|it| if is_guest { guest_uri(&it) } else { it });
+            let address = match (&uri, &libvirt) {
                 (Some(uri), Some(target)) => Some(libvirt::disk(uri, access, target)?),
                 (uri, _) => uri.clone(),
             };
@@ -709,4 +733,9 @@ fn show(volume: &VolumeView) {
         ]
     });
     table(["ATTACHED TO", "MODE", "SERVING", "URI"], rows);
+    for AttachmentView { node, shut_out, .. } in &volume.attachments {
+        if let Some(shut_out) = shut_out {
+            say!("\n{}", shut_out.explain(&volume.name, node));
+        }
+    }
 }

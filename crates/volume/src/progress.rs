@@ -72,7 +72,8 @@ impl Progress {
         self.0.borrow_mut().gate = Some(Box::new(may_store));
     }
 
-    pub(crate) fn pass_gate(&self) -> Result<(), Error> {
+    /// Asks the [gate](Self::set_gate).
+    pub fn pass_gate(&self) -> Result<(), Error> {
         let is_open = self.0.borrow().gate.as_ref().is_none_or(|gate| gate());
         is_open.then_some(()).ok_or(Error::ClientGone)
     }

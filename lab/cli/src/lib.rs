@@ -7,5 +7,4 @@ pub mod measure;
 pub mod nbd_fuzz;
 pub mod nbd_load;
 pub mod performance;
-mod second_copies;
 pub mod torture;

@@ -334,6 +334,7 @@ impl World {
             return None;
         }
         let serving = host.credentials().map(|credentials| Serving {
+            shut_out: None,
             attachment,
             volume: credentials.volume.id,
             revision: credentials.volume.revision,

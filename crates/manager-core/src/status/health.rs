@@ -180,6 +180,7 @@ impl<'a> HealthReport<'a> {
         // Whoever waits for a check asks about the servers, and must not wait for a host that may
         // be switched off.
         let (mut stuck, mut silent) = (self.stuck_volumes(), self.volumes_of_silent_gateways());
+        silent.extend(self.volumes_with_shut_out_clients());
         if !self.is_for_check {
             stuck.append(&mut silent);
         }
@@ -451,6 +452,19 @@ impl<'a> HealthReport<'a> {
         });
 
         hung.chain(unserved).collect()
+    }
+
+    /// The shared volumes whose gateways refuse a client, each with what to do about it.
+    fn volumes_with_shut_out_clients(&self) -> Vec<(Vec<VolumeId>, String)> {
+        let (registry, now) = (self.registry, self.liveness.now());
+        let attachments = registry.attachments.iter();
+        let shared = attachments.filter(|(_, it)| it.access == stonework_map::Access::Shared);
+        let explained = shared.filter_map(|(&id, it)| {
+            let shut_out = self.views.watchers.shut_out(&it.node, id, now)?;
+            let name = &registry.volumes[&it.volume].name;
+            Some((vec![it.volume], shut_out.explain(name, &it.node)))
+        });
+        explained.collect()
     }
 
     /// The volumes whose guests may be waiting with nobody to say so, in sets that each have a

@@ -150,6 +150,7 @@ impl Views<'_> {
             standby: entry.is_standby,
             serving: serving.is_some(),
             uri: serving.cloned().flatten(),
+            shut_out: (self.watchers.shut_out(node, id, self.liveness.now())).cloned(),
         }
     }
 

@@ -1304,6 +1304,7 @@ impl World {
             let shared = (host.handles.values().chain(host.readers.values()))
                 .map(|(id, it)| (*id, it.credentials()));
             let serving = held.chain(shared).map(|(attachment, credentials)| Serving {
+                shut_out: None,
                 attachment,
                 volume: credentials.volume.id,
                 revision: credentials.volume.revision,

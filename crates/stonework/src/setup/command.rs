@@ -62,6 +62,9 @@ pub struct JoinArguments {
     /// no port, but a Unix socket for each attachment]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// State that no proxy or tunnel will stand before the gateway, which plain TCP needs
+    #[arg(long, requires = "listen")]
+    no_proxy: bool,
     /// Where to serve Prometheus metrics, with no login [default: for a server, 2000 above its
     /// port; for a gateway, port 9809 of the address that faces the manager]
     #[arg(long, value_name = "IP:PORT")]
@@ -159,6 +162,7 @@ pub fn join(
         data_dir,
         address,
         listen,
+        no_proxy,
         metrics,
         wait,
         directory,
@@ -181,6 +185,7 @@ pub fn join(
             data_dir,
             address,
             listen,
+            no_proxy,
             metrics,
         },
         has_unit: directory.has_units(),

@@ -100,6 +100,7 @@ impl Join {
             ("--data-dir", overrides.data_dir.is_some(), is_server),
             ("--address", overrides.address.is_some(), is_server),
             ("--listen", overrides.listen.is_some(), listens),
+            ("--no-proxy", overrides.no_proxy, listens && !is_server),
             ("--metrics", overrides.metrics.is_some(), listens),
         ];
         for (option, is_given, applies) in options {
@@ -108,6 +109,12 @@ impl Join {
                 "this token has the role {kind}, which takes no {option}\nhint: check the token"
             );
         }
+        ensure!(
+            is_server || overrides.listen.is_none() || overrides.no_proxy,
+            "over plain TCP, a proxy or a tunnel could deliver a departed client's write on top of a newer one\n\
+             hint: add --no-proxy if every client will connect directly; otherwise leave --listen out, and put \
+             `listen` and a [tls] table into the gateway's file"
+        );
         Ok(())
     }
 
@@ -137,10 +144,16 @@ impl Join {
                 format!("{DEFAULT_SOCKET_DIR}-{:.64}", token.name),
             ),
         };
-        Ok(Table::from_iter([
+        let mut table = Table::from_iter([
             (setting.into(), value.into()),
             ("metrics".into(), metrics.to_string().into()),
-        ]))
+        ]);
+        table.extend(
+            overrides
+                .no_proxy
+                .then(|| ("behind_proxy".into(), false.into())),
+        );
+        Ok(table)
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Overrides {
     pub address: Option<String>,
     /// Where a server or a gateway listens.
     pub listen: Option<SocketAddr>,
+    /// A gateway's TCP clients connect directly.
+    pub no_proxy: bool,
     /// Where it serves metrics.
     pub metrics: Option<SocketAddr>,
 }

@@ -169,8 +169,9 @@ fn a_node_starts_by_hand_from_its_own_key_and_file_and_ends_cleanly() {
         cluster.port.first + 1,
         toml::to_string(&cluster.manager_address().unwrap()).unwrap(),
     );
-    let config =
-        format!("key_file = 'host.key'\nlisten = '127.0.0.1:{port}'\n[manager]\n{manager}");
+    let config = format!(
+        "key_file = 'host.key'\nlisten = '127.0.0.1:{port}'\nbehind_proxy = false\n[manager]\n{manager}"
+    );
     fs::write(cluster.path("host.toml"), config).unwrap();
     cluster.stop("server-0").unwrap();
     let by_hand = [

@@ -56,6 +56,7 @@ impl Host {
                 "{name} has not been opened"
             );
             serving.push(Serving {
+                shut_out: None,
                 attachment: found.attachment.id,
                 volume: volume.id,
                 revision: volume.revision,

@@ -11,16 +11,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use stonework_lab_harness::nbd::{Command, Request};
 use stonework_nbd::wire::*;
 
 use super::Fuzz;
 use super::model::{ChangeId, Reading, ZEROS};
-use crate::second_copies::Witness;
 
 const HANG: Duration = Duration::from_secs(90);
 const SEGMENT_LEN: usize = stonework_map::MAX_SEGMENT_BLOCKS * stonework_map::BLOCK_BYTES;
-const EIO: u32 = 5;
 const ENOSPC: u32 = 28;
 
 #[rustfmt::skip]
@@ -45,8 +42,6 @@ struct Sent {
     command: u16,
     cells: Range<usize>,
     effect: Effect,
-    /// What the connection's witness was told, and when.
-    witnessed: Option<(Request, u64)>,
 }
 
 #[derive(Default)]
@@ -58,8 +53,6 @@ struct InFlight {
 struct Connection<'a> {
     fuzz: &'a Fuzz,
     number: usize,
-    /// Only a sharer has one.
-    witness: Option<Witness>,
     stream: TcpStream,
     in_flight: Mutex<InFlight>,
     changed: Condvar,
@@ -77,18 +70,14 @@ pub(super) fn run(fuzz: &Fuzz, number: usize, mut rng: impl Rng) {
         let connection = Connection {
             fuzz,
             number,
-            witness: fuzz.arguments.shared.then(|| {
-                let mut all = fuzz.second_copies.lock().unwrap();
-                all.entry(target.address.clone()).or_default().connect()
-            }),
             stream,
             in_flight: Mutex::default(),
             changed: Condvar::new(),
         };
         std::thread::scope(|scope| {
-            let receiver = scope.spawn(|| connection.receive(&mut unanswered));
+            scope.spawn(|| connection.receive(&mut unanswered));
             connection.send(target, &mut rng);
-            connection.leave(|| receiver.join().expect("the receiver does not panic"));
+            let _ = connection.stream.shutdown(Shutdown::Both);
         });
     }
 }
@@ -193,7 +182,6 @@ impl Connection<'_> {
                 command,
                 cells: cells.clone(),
                 effect,
-                witnessed: self.tell_witness(command, &cells),
             };
             let request = self.encode(cookie, &sent);
             in_flight.requests.insert(cookie, sent);
@@ -208,36 +196,6 @@ impl Connection<'_> {
             self.changed
                 .wait_while(self.in_flight.lock().unwrap(), is_busy),
         );
-    }
-
-    /// A sharer says that it is leaving, so that its hang-up excuses no error.
-    fn leave(&self, await_end: impl FnOnce() -> io::ErrorKind) {
-        let Some(witness) = &self.witness else {
-            let _ = self.stream.shutdown(Shutdown::Both);
-            return;
-        };
-        // A gateway that had hung up already answers with a reset.
-        let has_left = (&self.stream).write_all(&header(CMD_DISC, 0, 0, 0)).is_ok()
-            && await_end() == io::ErrorKind::UnexpectedEof
-            && matches!(self.stream.take_error(), Ok(None));
-        if has_left && let Err(why) = witness.note_disconnect() {
-            self.fuzz.report(self.number, why);
-        }
-    }
-
-    fn tell_witness(&self, command: u16, cells: &Range<usize>) -> Option<(Request, u64)> {
-        let cell_len = self.fuzz.arguments.cell_bytes;
-        let request = Request {
-            command: match command {
-                CMD_READ => Command::Read,
-                CMD_WRITE => Command::Write,
-                CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim,
-                _ => return None,
-            },
-            offset: (cells.start * cell_len) as u64,
-            length: (cells.len() * cell_len) as u32,
-        };
-        Some((request, self.witness.as_ref()?.note_request(request)))
     }
 
     /// Favours short requests, hot spots around multiples of a segment's size, and what continues at `next`.
@@ -283,8 +241,7 @@ impl Connection<'_> {
         request
     }
 
-    /// Returns what has ended the connection.
-    fn receive(&self, unanswered: &mut Vec<ChangeId>) -> io::ErrorKind {
+    fn receive(&self, unanswered: &mut Vec<ChangeId>) {
         let mut stream = BufReader::with_capacity(1 << 18, &self.stream);
         let failure = loop {
             let (cookie, error, body) = match read_reply(&mut stream) {
@@ -316,7 +273,6 @@ impl Connection<'_> {
         }
         in_flight.has_hung_up = true;
         self.changed.notify_all();
-        failure.kind()
     }
 
     fn check(
@@ -327,16 +283,8 @@ impl Connection<'_> {
         unanswered: &mut Vec<ChangeId>,
     ) -> Result<(), String> {
         let model = || self.fuzz.model.lock().unwrap();
-        let may_be_second_copy = match (self.witness.as_ref().zip(sent.witnessed), error) {
-            (Some((witness, (request, at))), EIO) => witness.allows_refusal(request, at),
-            (Some((witness, (request, at))), 0) => {
-                witness.note_success(request, at).map(|()| false)?
-            }
-            _ => false,
-        };
         match (&sent.effect, error) {
             (&Effect::Change(id), ENOSPC) => model().end_change(id, false),
-            (&Effect::Change(id), EIO) if may_be_second_copy => model().end_change(id, false),
             (&Effect::Change(id), 0) => {
                 let mut model = model();
                 model.end_change(id, true);

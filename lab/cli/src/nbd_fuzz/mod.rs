@@ -5,7 +5,6 @@
 mod connection;
 mod model;
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -16,7 +15,6 @@ use clap::Args;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::second_copies::SecondCopies;
 use model::Model;
 
 /// Check deep, overlapping NBD queues against a model. It overwrites a part of the volume, which
@@ -35,9 +33,6 @@ pub struct Arguments {
     /// The unit of all requests, a multiple of 8
     #[arg(long, default_value_t = 512)]
     cell_bytes: usize,
-    /// The volume is shared, so a write that may be a second copy may be refused
-    #[arg(long)]
-    shared: bool,
     /// How many connections to keep open
     #[arg(long, default_value_t = 4)]
     connections: usize,
@@ -56,8 +51,6 @@ pub struct Arguments {
 struct Fuzz {
     arguments: Arguments,
     model: Mutex<Model>,
-    /// Those of a shared volume, by the gateway's address.
-    second_copies: Mutex<HashMap<String, SecondCopies>>,
     is_over: AtomicBool,
     replies: AtomicU64,
     failures: AtomicU64,
@@ -71,7 +64,7 @@ impl Fuzz {
     }
 }
 
-/// Fails on a wrong answer, a hang, or any error but ENOSPC and a sharer's refused repeat.
+/// Fails on a wrong answer, a hang, or any error but ENOSPC.
 pub fn run(arguments: &Arguments) -> Result<()> {
     let Arguments {
         bytes, cell_bytes, ..
@@ -83,7 +76,6 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let fuzz = &Fuzz {
         arguments: arguments.clone(),
         model: Mutex::new(Model::new(bytes / cell_bytes)),
-        second_copies: Mutex::default(),
         is_over: false.into(),
         replies: 0.into(),
         failures: 0.into(),

@@ -20,7 +20,6 @@ use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
 use crate::performance::machine::metrics;
-use crate::second_copies::SecondCopies;
 use crate::torture::load::{Plan, Recorder, Session};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
@@ -52,6 +51,7 @@ const READ_ALL: Plan = Plan::Sweep {
     command: Command::Read,
     span_bytes: VOLUME_BYTES,
 };
+const READMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 const AVOID_INTERVAL: Duration = Duration::from_millis(70);
 
 pub(crate) struct Clients {
@@ -61,8 +61,6 @@ pub(crate) struct Clients {
     /// The host and the volume of every client that has existed, by the client's number.
     pub locations: HashMap<u32, (String, String)>,
     sessions: Vec<Session>,
-    /// Those of [`SHARED`], by gateway. No gateway dies while [`CALM`] is in use, so that has no excuse.
-    second_copies: HashMap<String, SecondCopies>,
     private: Volume,
     owner: Node,
     sharers: [Node; 2],
@@ -119,7 +117,6 @@ impl Clients {
             holder: GATEWAYS[0],
             locations: HashMap::new(),
             sessions: Vec::new(),
-            second_copies: HashMap::new(),
             private: owner.open(PRIVATE)?,
             owner,
             sharers: [join(SHARERS[0])?, join(SHARERS[1])?],
@@ -152,19 +149,12 @@ impl Clients {
             .context("not a gateway")?
             .parse()
             .map_err(|error| anyhow!("{error}"))?;
-        let second_copies = (volume == SHARED).then(|| {
-            self.second_copies
-                .entry(gateway.into())
-                .or_default()
-                .clone()
-        });
         Ok(self.located(Session::over_nbd(
             &self.recorder,
             gateway,
             volume,
             &uri,
             plan,
-            second_copies,
         )))
     }
 
@@ -270,6 +260,9 @@ impl Clients {
         nodes.wait(|| {
             let sessions = self.sessions.iter().filter(attached);
             let stuck = sessions.filter(|session| !session.is_served_through(now_ns));
+            if stuck.clone().any(|session| session.volume == SHARED) {
+                readmit_sharers(nodes);
+            }
             let stuck: Vec<_> = stuck.map(Session::to_string).collect();
             is_excused = !stuck.is_empty() && has_excuse();
             Ok((!stuck.is_empty() && !is_excused)
@@ -380,6 +373,9 @@ impl Clients {
     fn await_passes(nodes: &Nodes, sessions: Vec<Session>) -> Result<()> {
         let waited = nodes.wait(|| {
             let stuck = sessions.iter().find(|session| !session.has_ended());
+            if stuck.is_some_and(|session| session.volume == SHARED) {
+                readmit_sharers(nodes);
+            }
             Ok(stuck.map(|session| format!("a pass has not ended for {session}")))
         });
         Session::finish(sessions, Duration::ZERO).and(waited)
@@ -399,6 +395,23 @@ impl Clients {
             stuck.join(", ")
         );
         Ok(())
+    }
+}
+
+/// A gateway that has died amid writes has shut its sharers out. This does what `status` then tells an admin to do,
+/// if the manager answers. The clients never send a write again, so they are as good as restarted.
+fn readmit_sharers(nodes: &Nodes) {
+    let Ok(mut admin) = nodes.admin().map(|it| it.with_timeout(READMISSION_TIMEOUT)) else {
+        return;
+    };
+    let attachments = admin.show_volume(SHARED).map(|it| it.attachments);
+    for attachment in attachments
+        .iter()
+        .flatten()
+        .filter(|it| it.shut_out.is_some())
+    {
+        nodes.note(&format!("  attach {SHARED} anew to {}", attachment.node));
+        let _ = admin.attach(SHARED, &attachment.node, Access::Shared, true);
     }
 }
 

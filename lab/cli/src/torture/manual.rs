@@ -40,10 +40,6 @@ pub struct LoadArguments {
     /// of its own
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
-    /// The volumes are attached as shared, so write whole blocks, and let a write that may be a
-    /// second copy be refused
-    #[arg(long)]
-    shared: bool,
     /// The history to create
     #[arg(long)]
     out: PathBuf,
@@ -99,19 +95,9 @@ pub fn load(arguments: &LoadArguments) -> Result<()> {
         .as_deref()
         .map_or_else(|| Ok(Clock::local()), Clock::follow)?;
     let recorder = Recorder::create(&arguments.out, clock)?;
-    let second_copies = arguments
-        .shared
-        .then(crate::second_copies::SecondCopies::default);
     let start = |uri: &Uri, plan| {
         let volume = arguments.volume.as_deref().unwrap_or(uri.export());
-        Session::over_nbd(
-            &recorder,
-            &uri.to_string(),
-            volume,
-            uri,
-            plan,
-            second_copies.clone(),
-        )
+        Session::over_nbd(&recorder, &uri.to_string(), volume, uri, plan)
     };
     let sweep = |wanted: bool, command| {
         let uris = arguments.uris.iter().filter(|_| wanted);

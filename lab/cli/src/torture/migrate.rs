@@ -250,7 +250,6 @@ impl Run<'_> {
             VOLUME,
             &uri,
             plan,
-            None,
         ))
     }
 }

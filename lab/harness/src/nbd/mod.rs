@@ -239,8 +239,8 @@ impl<T> Client<T> {
     }
 }
 
-/// A client that has all its replies says that it is leaving, as NBD asks. A sharer's gateway must
-/// otherwise expect second copies of its last writes.
+/// A client that has all its replies says that it is leaving, as NBD asks. A gateway would
+/// otherwise shut a remote sharer out.
 impl<T> Drop for Client<T> {
     fn drop(&mut self) {
         if self.in_flight.is_empty() && !self.is_silent {

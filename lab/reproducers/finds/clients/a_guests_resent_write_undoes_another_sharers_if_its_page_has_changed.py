@@ -24,6 +24,8 @@ from contextlib import suppress
 
 from clients_common import IS_CONTROL, judge
 from rig import Cluster, Nbd, say
+from tls import expect_proxies
+from tunnel import Tunnel
 
 BLOCK, LENGTH = 5 * 4096, 65536
 X, Y = b"X" * 4096, b"Y" * 4096
@@ -58,7 +60,7 @@ class Relay:
 
 class Guest:
     def start(self, c, uri, *words):
-        drive = f"file={uri},file.reconnect-delay=86400,format=raw,if=virtio,discard=unmap,werror=report"
+        drive = f"file={uri},file.reconnect-delay=8,format=raw,if=virtio,discard=unmap,werror=report"
         command = ["qemu-system-x86_64", "-m", "192", "-nodefaults", "-display", "none", "-drive", drive, *words]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
         self.process = c.p["qemu"] = subprocess.Popen(command, text=True, **pipes)
@@ -149,10 +151,12 @@ while read -r line; do eval "$line" 2>/dev/null; echo "OK $?"; done
 
 def main():
     with Cluster(gateways=2, tcp=True) as c:
+        expect_proxies(c)
         c.sh("volume", "create", "v", "--size", "64M")
         uri, other = c.attach("v", 0, "--mode", "shared"), Nbd(c.attach("v", 1, "--mode", "shared"))
-        relay = Relay(c.port + 55, c.port + 3)
-        guest = (Linux if "linux" in sys.argv else Bare)(c, uri.replace(f":{c.port + 3}/", f":{c.port + 55}/"))
+        tunnel = Tunnel(uri)
+        relay = Relay(c.port + 55, tunnel.port)
+        guest = (Linux if "linux" in sys.argv else Bare)(c, tunnel.uri.replace(f":{tunnel.port}/", f":{c.port + 55}/"))
 
         relay.is_muted = True
         guest.begin_write()

@@ -4,7 +4,7 @@ All settings are the defaults. A QEMU on gateway g0 writes X to a shared volume,
 block of 4 KiB, as on a disk whose partition begins at sector 63. Other guests of that host have used up the gateway's
 room for requests (their processes are paused with reads in flight), so the write is served in parts.
 The sharer on g1 reads X. Then g0 is killed, the sharer on g1 writes Y, which is acknowledged, and g0 starts again.
-QEMU sends its write again. It may get an error, but Y must stay.
+QEMU sends its write again. It may be shut out, but Y must stay.
 
 With `control`, all is the same but that the write begins at sector 64.
 """
@@ -12,6 +12,7 @@ With `control`, all is the same but that the write begins at sector 64.
 import time
 
 from clients_common import IS_CONTROL, judge, qemu_io
+from doubts import is_shut_out
 from rig import READ, Cluster, M, Nbd, say
 
 OFFSET = (64 if IS_CONTROL else 63) * 512
@@ -42,7 +43,8 @@ def main():
             assert other.write(OFFSET, Y) == 0 and other.read(OFFSET, 512) == Y
             say("the other sharer has read X, and its write of Y is acknowledged")
             c.start("g0")
-            say("QEMU:", qemu.communicate(timeout=90)[0].splitlines()[0])
+            c.wait(lambda: qemu.poll() is not None or is_shut_out(c), 90)
+            time.sleep(3)  # QEMU tries again meanwhile.
         finally:
             qemu.kill()
         found = other.read(OFFSET, 512)

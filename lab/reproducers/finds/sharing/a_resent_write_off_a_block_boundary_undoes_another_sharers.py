@@ -9,6 +9,7 @@ With `control`, X begins at sector 64, which is on a block's boundary.
 
 import time
 
+from doubts import unless_refused
 from rig import WRITE, Cluster, M, Nbd, say
 from sharing_kit import IS_CONTROL, main
 
@@ -32,8 +33,8 @@ def case():
         a.s.close()
         time.sleep(0.05)
 
-        a = Nbd(uri)
-        errno = a.write(AT, X)
+        a = unless_refused(uri)
+        errno = a and a.write(AT, X)
         found = b.read(AT, len(Y))
         say(f"the second copy of X got errno {errno}, and B now reads {found[:4]}")
         if found != Y:

@@ -1,19 +1,17 @@
 #!/usr/bin/env python3
-"""A sharer's write waits behind one of its lost connection. Neither the 16 s nor the 20 s run there (P1, P78).
-
-The settings are the defaults over TCP, and there is no proxy. It needs `nft`, and a network namespace of its own.
+"""A sharer's write waits behind one of its lost connection, and must not land after the sharer has gone (P1, P78).
 
 1. A's gateway is cut off from the servers and the manager while A writes, so an entry is under way.
-2. A loses its connection, connects again, and sends a new write. Its host is then powered off.
-3. 25 s later B writes that place, and the cut heals.
+2. A loses its connection. Unless it is shut out, it connects again, sends a new write, and is killed.
+3. B writes that place, and the cut heals.
 
-In the control A keeps its first connection. `direct` sets `behind_proxy = false`. With `unix`, A says that it is leaving and exits.
+In the control A keeps its first connection. With `unix`, A has a Unix socket, and says that it is leaving.
 """
 
-import subprocess
 import sys
 import time
 
+from doubts import unless_refused
 from rig import WRITE, M, Nbd, say
 from suspects_kit import IS_CONTROL, Wired, main, servers
 
@@ -21,15 +19,8 @@ PLACE, SURVIVORS = 12 * M, b"B" * 4096
 IS_LOCAL, DISCONNECT = "unix" in sys.argv, 2
 
 
-def power_off(client):
-    port = client.s.getsockname()[1]
-    rules = f"tcp sport {port} drop; tcp dport {port} drop;"
-    table = f"table ip off {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
-    subprocess.run(["nft", table], check=True)
-
-
 def case():
-    with Wired(gateways=2, capacity=[400 * M] * 6, tcp=not IS_LOCAL, direct="direct" in sys.argv) as c:
+    with Wired(gateways=2, capacity=[400 * M] * 6, tcp=not IS_LOCAL) as c:
         c.sh("volume", "create", "v", "--size", "16M")
         uris = [c.attach("v", g, "--mode", "shared") for g in (0, 1)]
         a, b = map(Nbd, uris)
@@ -48,15 +39,12 @@ def case():
 
         if not IS_CONTROL:
             a.s.close()
-            a = Nbd(uris[0])
-        a.s.sendall(a.head(WRITE, PLACE, 4096, 1) + b"A" * 4096)
-        time.sleep(0.5)
-        if IS_LOCAL:
-            a.s.sendall(a.head(DISCONNECT, 0, 0))
+            a = unless_refused(uris[0])
+        if a:
+            a.s.sendall(a.head(WRITE, PLACE, 4096, 1) + b"A" * 4096)
+            time.sleep(0.5)
+            a.s.sendall(a.head(DISCONNECT, 0, 0) * IS_LOCAL)
             a.s.close()
-        else:
-            power_off(a)
-        time.sleep(25)
 
         assert not b.write(PLACE, SURVIVORS) and b.read(PLACE, 4096) == SURVIVORS
         say("B's write is acknowledged")
@@ -64,7 +52,7 @@ def case():
         c.wait(lambda: c.metric(0, "requests_in_progress") == 0)
         time.sleep(3)
         if b.read(PLACE, 4096) != SURVIVORS:
-            return "a guest that had been gone for 25 s has undone an acknowledged write"
+            return "a guest that had gone has undone an acknowledged write"
 
 
 main(case)

@@ -7,17 +7,19 @@ No server is faulty.
 3. Sharer B reads X, and writes Y, which is acknowledged.
 4. The gateway is back, and A sends X again. That must fail, or have no effect.
 
-The script plays the host's crash on the gateway's ledger: it puts back what was last synced, and changes the boot id in it, if any.
+The script plays the host's crash by changing the boot id in the gateway's notes. Guest A is remote, so it outlives that.
 With `control`, the successor is started only once the old process has ended.
 """
 
-import glob
 import re
 import time
 from pathlib import Path
 
+from doubts import unless_refused
 from rig import READ, WRITE, M, Nbd, say
-from suspects_kit import IS_CONTROL, Background, Site, block, main, shown, within
+from suspects_kit import IS_CONTROL, Background, Site, block, main, shown
+from tls import expect_proxies
+from tunnel import Tunnel
 
 X, Y = block("X"), block("Y")
 
@@ -25,11 +27,12 @@ X, Y = block("X"), block("Y")
 def case():
     with Site(gateways=2, tcp=True, capacity=[96 * M] * 6) as c:
         c.edit("g0", lambda text: re.sub(r"(?m)^metrics.*", "", text))
-        c.restart("g0")
+        expect_proxies(c)
         c.sh("volume", "create", "v", "--size", "16M")
         uri, other = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
+        uri = Tunnel(uri).uri
         a, b = Nbd(uri), Nbd(other)
-        assert not a.write(0, block("old"))
+        assert not b.write(0, block("old"))
 
         c.pause("s0", "s1")
         a.s.sendall(a.head(READ, 0, 4096))
@@ -47,19 +50,19 @@ def case():
         c.resume("s0", "s1")
         a = reconnection.result(30)
         assert a.read(0, 4096) == block("old")
-        [ledger] = glob.glob(f"{c.d}/g0/**/*.ledger", recursive=True)
-        synced = bytearray(Path(ledger).read_bytes())
 
         a.s.sendall(a.head(WRITE, 0, 4096) + X)
         c.wait(lambda: b.read(0, 4096) == X)
         c.kill("g0")
-        synced[0] ^= any(synced[:8])
-        with open(ledger, "wb") as file:
-            file.write(synced)
+        [notes] = Path(c.d, "g0").rglob("*.doubts")
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        notes.write_text(notes.read_text().replace(boot, "0" * len(boot)))
         assert not b.write(0, Y)
 
         c.start("g0")
-        errno, read = within(30, uri, lambda disk: disk.write(0, X)), b.read(0, 4096)
+        c.attach("v", 0, "--mode", "shared")
+        a = unless_refused(uri)
+        errno, read = a and a.write(0, X), b.read(0, 4096)
         say(f"the second copy of X has ended with {errno}, and the block reads {shown(read)}")
         if read != Y:
             return "one write took effect twice, and undid another sharer's acknowledged write"

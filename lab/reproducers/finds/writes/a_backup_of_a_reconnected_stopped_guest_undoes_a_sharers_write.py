@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
-"""A QEMU with `werror=stop` has stopped at the refusal of a write's copy. It loses its connection again, reconnects, and
-backs its disk up (`drive-backup`, as `virsh backup-begin` does). When it is continued, it undoes another sharer's
-acknowledged write (P1, P78). The disk has LUKS, or with `regrouped` is raw. The control makes no back-up. With `same`,
-QEMU keeps the connection on which it was refused.
+"""A remote QEMU with `werror=stop` has stopped, since it lost its connection with a write in doubt. Its gateway crashes,
+and it tries to back its disk up (`drive-backup`, as `virsh backup-begin` does). When it is continued, it must not undo
+another sharer's acknowledged write (P1, P78). The disk has LUKS, or with `regrouped` is raw. The control makes no back-up.
+With `same`, the gateway does not crash.
 """
 
-import json
 import sys
 
 from muting_proxy import Proxy
 from rig import Cluster, M
-from writes_kit import IS_CONTROL, LUKS, Guest, encrypt, main, succeeds
+from tls import expect_proxies
+from tunnel import Tunnel
+from writes_kit import IMPATIENT, IS_CONTROL, LUKS, Guest, encrypt, main, succeeds
 
 IS_REGROUPED = "regrouped" in sys.argv
 DRIVER = "raw" if IS_REGROUPED else LUKS
@@ -27,6 +28,7 @@ def crash(c: Cluster) -> None:
 
 def case() -> str | None:
     with Cluster(gateways=2, tcp=True) as c:
+        expect_proxies(c)
         c.sh("volume", "create", "v", "--size", "32M")
         uri, others_uri = (c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1))
         if DRIVER == LUKS:
@@ -35,9 +37,10 @@ def case() -> str | None:
         def holds(letter: str, offset: int) -> bool:
             return succeeds(others_uri, DRIVER, f"read -q -P {ord(letter)} {offset} 4k")
 
-        proxy = Proxy(c.port + 3, spared=int(DRIVER == LUKS))
-        proxied_uri = uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
-        guest = Guest(c, proxied_uri, f"format={DRIVER},werror=stop")
+        tunnel = Tunnel(uri)
+        proxy = Proxy(tunnel.port, spared=int(DRIVER == LUKS))
+        proxied_uri = tunnel.uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
+        guest = Guest(c, proxied_uri, f"format={DRIVER},werror=stop,{IMPATIENT}")
         for start in STARTS:
             if IS_REGROUPED:
                 guest.write(range(start, start + RUN, 4096), 4096)
@@ -52,9 +55,7 @@ def case() -> str | None:
             crash(c)
             proxy.cut()
         if not IS_CONTROL:
-            arguments = {"device": "disk", "sync": "full", "format": "qcow2", "target": f"{c.d}/backup"}
-            guest.monitor_socket.sendall(json.dumps({"execute": "drive-backup", "arguments": arguments}).encode() + b"\n")
-            assert "error" not in next(it for it in guest.monitor if "BLOCK_JOB_COMPLETED" in it)
+            guest.try_to_back_up(c)
         for _ in range(3):
             guest.ask("cont")
             c.wait(guest.is_at_rest)

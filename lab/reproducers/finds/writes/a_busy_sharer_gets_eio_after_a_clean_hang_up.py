@@ -24,9 +24,9 @@ def case() -> str | None:
         time.sleep(0.5)
         c.resume(*slow)
         assert c.p["g0"].wait() == 0
+        c.start("g0")
         assert not any(guest.carry_on(c))
 
-        c.start("g0")
         guest.poke(Guest.DATA, b"N" * 4096)
         guest.write([0], 4096)
         return "a new write got EIO, though every earlier one had been answered" if any(guest.carry_on(c)) else None

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A QEMU with `werror=stop` loses its connection amid its writes of X. Another sharer reads X, and writes Y there.
 
-QEMU's copy is refused, so it stops. It is then continued three times, and Y must stay (P78).
+QEMU gets no connection for its copy, so it stops. It is then continued three times, and Y must stay (P78).
 
   regrouped  Two runs of 20 adjacent writes were merged into two requests. QEMU now merges 32 at a time, and cuts a run in two.
   luks       One write went in pieces of 1 MiB, of which the first was acknowledged. QEMU now sends them all again.
@@ -14,7 +14,9 @@ import sys
 
 from muting_proxy import Proxy
 from rig import Cluster, M
-from writes_kit import IS_CONTROL, LUKS, Guest, encrypt, main, succeeds
+from tls import expect_proxies
+from tunnel import Tunnel
+from writes_kit import IMPATIENT, IS_CONTROL, LUKS, Guest, encrypt, main, succeeds
 
 IS_REGROUPED = "regrouped" in sys.argv
 DRIVER = "raw" if IS_REGROUPED or IS_CONTROL else LUKS
@@ -31,6 +33,7 @@ def crash(c: Cluster) -> None:
 
 def case() -> str | None:
     with Cluster(gateways=2, tcp=True) as c:
+        expect_proxies(c)
         c.sh("volume", "create", "v", "--size", "32M")
         uri, others_uri = (c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1))
         if DRIVER == LUKS:
@@ -39,9 +42,10 @@ def case() -> str | None:
         def holds(letter: str, offset: int) -> bool:
             return succeeds(others_uri, DRIVER, f"read -q -P {ord(letter)} {offset} 4k")
 
-        proxy = Proxy(c.port + 3, spared=int(DRIVER == LUKS))
-        proxied_uri = uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
-        guest = Guest(c, proxied_uri, f"format={DRIVER},werror=stop")
+        tunnel = Tunnel(uri)
+        proxy = Proxy(tunnel.port, spared=int(DRIVER == LUKS))
+        proxied_uri = tunnel.uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
+        guest = Guest(c, proxied_uri, f"format={DRIVER},werror=stop,{IMPATIENT}")
         for start in STARTS:
             if IS_REGROUPED:
                 guest.write(range(start, start + RUN, 4096), 4096)

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A sharer's writes have found the disks full, and some have changed nothing. Its host is cut off from the gateway for 25 s.
 
-The gateway withdraws the writes and hangs up, but keeps their entries, so QEMU's copies get EIO. A cut must give no guest
-an error (P22), and TCP outlasts one of that length. The gateway has its default settings. The control has no cut.
+A cut must give no guest an error (P22), and TCP outlasts one of that length. The control has no cut.
 It needs a network namespace of its own.
 """
 
@@ -11,6 +10,7 @@ import sys
 import time
 
 from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    FENCED,
     NEAR,
     guest_on_its_own_host,
     run,
@@ -24,7 +24,7 @@ STARTS, LENGTH = range(0, 4 * M, M), 256 << 10
 def case() -> str | None:
     with Cluster(gateways=2, capacity=[32 * M] * 6, gateway_toml="wait_for_room_seconds = 0", tcp=True) as c:
         (uri, others_uri), port = sharers_beside_a_hog(c), c.port + 3
-        c.edit("g0", lambda text: text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         restart_cleanly(c, "g0")
         c.wait(lambda: c.log("g0").count("serving v") > 1)
         guest, there = guest_on_its_own_host(c, re.sub("//[^/]*", f"//{NEAR}:{port}", uri))

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Behind a proxy, a powered-off sharer's write lies unread in the gateway's socket. Reading it counts as a sign of life (P1, P78).
+"""Behind a proxy, a powered-off sharer's write lies unread in the gateway's socket. It must not be made when it is read (P1, P78).
 
-GUESTS: behind a proxy "the gateway makes no more of any write once the client has sent nothing for 20 s". No node has a
-fault. A real QEMU's large zeroings wait for the rate limit, so the gateway reads no further, and its small write stays
-in the socket. The survivor overwrites that place 24 s after the power-off. With `paused` there is no limit and no
+No node has a fault.
+A real QEMU's large zeroings wait for the rate limit, so the gateway reads no further, and its small write stays
+in the socket. The survivor overwrites that place once the host is fenced. With `paused` there is no limit and no
 zeroing, and the gateway is paused instead. The control has no proxy. It needs a network namespace of its own.
 """
 
@@ -15,6 +15,7 @@ import threading
 import time
 
 from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    FENCED,
     NEAR,
     VIRTIO_WRITE_ZEROES,
     guest_on_its_own_host,
@@ -22,7 +23,7 @@ from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
     run,
 )
 from rig import Cluster, M, Nbd, say
-from writes_kit import IS_CONTROL, Guest, main, restart_cleanly
+from writes_kit import IS_CONTROL, Guest, fence, main, restart_cleanly
 
 PLACE, SURVIVORS, IS_PAUSED = 100 * M, b"Y" * 4096, "paused" in sys.argv
 
@@ -32,7 +33,7 @@ def case() -> str | None:
         port = c.port + 3
         c.sh("volume", "create", "v", "--size", "128M")
         c.sh("volume", "limit", "v", "--bandwidth", "off" if IS_PAUSED else "125K")
-        c.edit("g0", lambda text: text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         restart_cleanly(c, "g0")
         uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
         if not IS_CONTROL:
@@ -55,13 +56,13 @@ def case() -> str | None:
         run(f"{there} ip link set far down")
         c.kill("qemu")
         died_at = time.time()
-        time.sleep(24)
+        fence(c)
 
         assert survivor.read(PLACE, 4096) == b"o" * 4096
         assert not survivor.write(PLACE, SURVIVORS) and survivor.read(PLACE, 4096) == SURVIVORS
         say("the survivor's write is acknowledged")
         c.resume("g0")
-        while time.time() < died_at + (30 if IS_PAUSED else 40):
+        while time.time() < died_at + (10 if IS_PAUSED else 40):
             if survivor.read(PLACE, 4096) != SURVIVORS:
                 return f"a guest whose host had been off for {time.time() - died_at:.0f} s has undone an acknowledged write"
             time.sleep(0.2)

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Somebody runs `qemu-img info` on a TCP sharer's URI while one of its writes waits for 3 s. The guest gets EIO.
 
-GUESTS: "A sharer only pauses, if that program writes nothing and disconnects cleanly within 5 s, as `qemu-img info` does."
 The write waits for two paused servers (P22), or with `limit` and no fault for the volume's rate limit (P51).
 The control leaves `qemu-img info` out.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A sharer's host is powered off amid one long write. Behind a proxy that goes on for a minute, over a survivor's (P1, P78).
 
-No node has a fault, there is no rate limit, and the settings are the defaults over TCP. The disks are full, so a real
-QEMU's overwrite of 32 MiB takes many logs. The survivor writes 25 s after the power-off. The control has no proxy.
+No node has a fault, and there is no rate limit. The disks are full, so a real
+QEMU's overwrite of 32 MiB takes many logs. The survivor writes once the host is fenced. The control has no proxy.
 It needs a network namespace of its own.
 """
 
@@ -12,13 +12,14 @@ import threading
 import time
 
 from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    FENCED,
     NEAR,
     guest_on_its_own_host,
     relay,
     run,
 )
 from rig import Cluster, M, Nbd, say
-from writes_kit import IS_CONTROL, main, restart_cleanly
+from writes_kit import IS_CONTROL, fence, main, restart_cleanly
 
 PLACE, SURVIVORS = 31 * M, b"Y" * 4096
 
@@ -31,7 +32,7 @@ def case() -> str | None:
         hog, end = Nbd(c.volume("hog", "1G", g=1), timeout=200), 0
         while not hog.write(end, b"h" * M):
             end += M
-        c.edit("g0", lambda text: text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         restart_cleanly(c, "g0")
         uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
         if not IS_CONTROL:
@@ -44,13 +45,13 @@ def case() -> str | None:
         time.sleep(3)
         run(f"{there} ip link set far down")
         c.kill("qemu")
-        time.sleep(25)
+        fence(c)
         say("requests of the dead guest:", c.metric(0, "requests_in_progress"))
 
         assert not survivor.write(PLACE, SURVIVORS) and survivor.read(PLACE, 4096) == SURVIVORS
         c.wait(lambda: c.metric(0, "requests_in_progress") == 0, 200)
         if survivor.read(PLACE, 4096) != SURVIVORS:
-            return "a guest whose host had been off for over 25 s has undone an acknowledged write"
+            return "a guest whose host was fenced has undone an acknowledged write"
 
 
 main(case)

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """A sharer's host is powered off while its writes wait for the rate limit. They go on landing, long after 20 s (P1, P78).
 
-GUESTS: behind a proxy "the gateway begins no more of a write that has waited for 20 s", whatever it waits for.
-All nodes are up, the settings are the defaults over TCP, and the volume has `--bandwidth 1M`. A real QEMU on a host of
+All nodes are up, and the volume has `--bandwidth 1M`. A real QEMU on a host of
 its own reaches its gateway through a proxy. It has 16 writes of 2.5 MiB in flight when its link goes down and it dies.
-25 s later the survivor overwrites a block of each. The control has no proxy. It needs a network namespace of its own.
+Once it is fenced, the survivor overwrites a block of each. The control has no proxy. It needs a network namespace of its own.
 """
 
 import re
@@ -13,13 +12,14 @@ import threading
 import time
 
 from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    FENCED,
     NEAR,
     guest_on_its_own_host,
     relay,
     run,
 )
 from rig import Cluster, M, Nbd, say
-from writes_kit import IS_CONTROL, main, restart_cleanly
+from writes_kit import IS_CONTROL, fence, main, restart_cleanly
 
 PLACES, SURVIVORS = range(0, 48 * M, 3 * M), b"Y" * 4096
 
@@ -30,7 +30,7 @@ def case() -> str | None:
         c.sh("volume", "create", "v", "--size", "48M")
         c.sh("volume", "limit", "v", "--bandwidth", "1M")
         uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
-        c.edit("g0", lambda text: text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         restart_cleanly(c, "g0")
         c.wait(lambda: c.log("g0").count("serving v") > 1)
         if not IS_CONTROL:
@@ -43,13 +43,13 @@ def case() -> str | None:
         time.sleep(2)
         run(f"{there} ip link set far down")
         c.kill("qemu")
-        time.sleep(25)
+        fence(c)
         say("requests of the dead guest:", c.metric(0, "requests_in_progress"))
 
         assert not any(survivor.write(place, SURVIVORS) for place in PLACES)
         c.wait(lambda: c.metric(0, "requests_in_progress") == 0)
         if lost := sum(survivor.read(place, 4096) != SURVIVORS for place in PLACES):
-            return f"a guest whose host had been off for 25 s has undone {lost} acknowledged writes"
+            return f"a guest whose host was fenced has undone {lost} acknowledged writes"
 
 
 main(case)

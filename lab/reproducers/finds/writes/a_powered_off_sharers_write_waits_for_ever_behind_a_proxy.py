@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A sharer's QEMU reaches its gateway through a TCP proxy, as `behind_proxy` allows by default. Its zeroing waits for room.
+"""A sharer's QEMU reaches its gateway through a TCP proxy. Its zeroing waits for room.
 
-Its host is fenced: the link goes down, and QEMU dies. The proxy's host answers the keep-alives, so the write waits without
-a limit. 40 s later the survivor overwrites its own block in that range, and then room is made. GUESTS.md says of a host that
-was powered off that what a survivor writes wins (P1, P78). The gateway has its default settings. The control has no proxy.
+Its link goes down, and QEMU dies. The proxy's host answers the keep-alives, so the write waits without a limit. The host
+is fenced by `volume detach`, the survivor overwrites its own block in that range, and then room is made. What the survivor
+has written must stay (P1, P78). The control has no proxy.
 It needs a network namespace of its own.
 """
 
@@ -19,10 +19,11 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from rig import Cluster, M, Nbd, say
-from writes_kit import Guest, main, restart_cleanly, sharers_beside_a_hog
+from writes_kit import Guest, fence, main, restart_cleanly, sharers_beside_a_hog
 
 VIRTIO_WRITE_ZEROES, PLACE, Y = 13, 31 * M, b"Y" * 4096
 NEAR, FAR = "10.77.0.1", "10.77.0.2"
+FENCED = "sharers_are_fenced = true\n"
 
 
 def run(line: str) -> None:
@@ -53,7 +54,7 @@ def relay(listener: socket.socket, port: int) -> None:
 def case() -> str | None:
     with Cluster(gateways=2, capacity=[32 * M] * 6, gateway_toml="wait_for_room_seconds = 0", tcp=True) as c:
         (uri, others_uri), port = sharers_beside_a_hog(c), c.port + 3
-        c.edit("g0", lambda text: text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace("wait_for_room_seconds = 0", "").replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         restart_cleanly(c, "g0")
         c.wait(lambda: c.log("g0").count("serving v") > 1)
         if "--control" not in sys.argv:
@@ -68,14 +69,14 @@ def case() -> str | None:
         time.sleep(4)
         run(f"{there} ip link set far down")
         c.kill("qemu")
-        time.sleep(40)
+        fence(c)
         say("requests of the dead guest:", c.metric(0, "requests_in_progress"))
 
         assert survivor.write(PLACE, Y) == 0 and survivor.read(PLACE, 4096) == Y
         c.sh("volume", "delete", "hog", "--force")
         c.wait(lambda: c.metric(0, "requests_in_progress") == 0)
         is_lost = survivor.read(PLACE, 4096) != Y
-        return "a guest whose host had been off for 40 s has undone an acknowledged write" if is_lost else None
+        return "a guest whose host was fenced has undone an acknowledged write" if is_lost else None
 
 
 if __name__ == "__main__":

@@ -46,7 +46,7 @@ def case() -> str | None:
         c.sh("volume", "delete", "hog", "--force")
         assert other.read(0, 4096) == X
         c.wait(lambda: other.write(0, Y) == 0)
-        say("the guest's writes have ended with", list(guest.carry_on(c)))
+        say("the guest's writes have ended with", list(guest.carry_on_unless_shut_out(c)))
         return "a write took effect twice, over an acknowledged one" if other.read(0, 4096) != Y else None
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A sharer's write has run out of room halfway. Its gateway is restarted cleanly, and room is made.
 
-Nobody else has written, so the write must succeed (P30). The control leaves the restart out.
+The write must succeed, or the guest must be named as shut out. It must get no error (P30). The control leaves the restart out.
 """
 
 from rig import M
@@ -23,7 +23,7 @@ def case() -> str | None:
         if not IS_CONTROL:
             restart_cleanly(c, "g0")
         c.sh("volume", "delete", "hog", "--force")
-        return "the guest got an I/O error for its gateway's clean restart" if any(guest.carry_on(c)) else None
+        return "the guest got an I/O error for its gateway's clean restart" if any(guest.carry_on_unless_shut_out(c)) else None
 
 
 main(case)

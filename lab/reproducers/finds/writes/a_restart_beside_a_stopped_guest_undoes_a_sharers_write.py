@@ -35,7 +35,7 @@ def case() -> str | None:
         if not IS_CONTROL:
             restart_cleanly(c, "g0")
         c.sh("volume", "delete", "hog", "--force")
-        say("the guest's writes have ended with", list(guest.carry_on(c)))
+        say("the guest's writes have ended with", list(guest.carry_on_unless_shut_out(c)))
         return "a write took effect twice, over an acknowledged one" if other.read(0, 4096) != Y else None
 
 

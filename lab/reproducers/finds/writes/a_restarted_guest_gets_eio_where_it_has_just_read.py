@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""A gateway's crash gives a sharer's write of 64 KiB EIO, as documented, and its QEMU quits cleanly. A new QEMU reads those
-sectors, changes one, and writes their first block. It gets EIO, and so does each later one that does the same (P22).
+"""A gateway crashes while a sharer's write of 64 KiB waits for servers, and its QEMU later quits cleanly. A new QEMU reads
+those sectors, changes one, and writes their first block. That must succeed, for each later one too (P22).
 
-GUESTS: a refusal "lasts until the client has read those sectors", and after `NBD_CMD_DISC` no new write fails.
 The sockets are Unix sockets. The control has no crash.
 """
 
 import subprocess
 import time
 
+from doubts import has_doubt
 from rig import Cluster, say
 from writes_kit import IS_CONTROL, Guest, main
 
@@ -20,6 +20,7 @@ def case() -> str | None:
         guest, servers = Guest(c, uri), ["s0", "s1", "s2"]
         guest.write([0], 64 << 10)
         assert not any(guest.carry_on(c))
+        c.wait(lambda: not has_doubt(c))
         c.pause(*servers)
         guest.write([0], 64 << 10)
         time.sleep(1)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A TCP sharer's host is powered off while its gateway is cut off from the servers, between a write's two rounds (P1, P78).
 
-There is no proxy, `behind_proxy = false`, and everybody reaches the manager. The survivor begins 4 s after the power-off,
-and GUESTS asks for 3 s. The cut then heals, and the gateway's kernel delivers the entries of the suspended writes.
+There is no proxy, `behind_proxy = false`, and everybody reaches the manager. The survivor begins 4 s after the power-off
+and the fence. The cut then heals, and the gateway's kernel delivers the entries of the suspended writes.
 With `unix` the guest is killed on a Unix socket, and the cut includes the manager. In the control the cut heals before the
 survivor writes. A number is another wait. It needs `nft`, and a network namespace of its own.
 """
@@ -14,12 +14,13 @@ import time
 from unittest.mock import patch
 
 from a_powered_off_sharers_write_waits_for_ever_behind_a_proxy import (
+    FENCED,
     NEAR,
     guest_on_its_own_host,
     run,
 )
 from rig import Cluster, M, Nbd, say
-from writes_kit import IS_CONTROL, Guest, main, restart_cleanly
+from writes_kit import IS_CONTROL, Guest, fence, main, restart_cleanly
 
 IS_UNIX, GROUP, LENGTH = "unix" in sys.argv, 4242, 16 << 10
 WAIT = next((int(it) for it in sys.argv if it.isdigit()), 4)
@@ -34,7 +35,7 @@ def case() -> str | None:
         run("nft add chain ip t cut { type filter hook output priority 1 ; }")
         run(f"nft add rule ip t mark_g0 meta skgid {GROUP} ct mark set 1")
         c.sh("volume", "create", "v", "--size", "16M")
-        c.edit("g0", lambda text: text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
+        c.edit("g0", lambda text: FENCED + text.replace(f"127.0.0.1:{port}", f"0.0.0.0:{port}"))
         with patch("subprocess.Popen", lambda words, **options: popen(words, group=GROUP, **options)):
             restart_cleanly(c, "g0")
         uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
@@ -58,6 +59,7 @@ def case() -> str | None:
         run(f"{links} drop")
         IS_UNIX or run(f"{there} ip link set far down")
         c.kill("qemu")
+        IS_UNIX or fence(c)
         if IS_CONTROL:
             run("nft flush chain ip t cut")
         time.sleep(WAIT)

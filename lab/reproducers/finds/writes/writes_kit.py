@@ -8,14 +8,18 @@ import struct
 import subprocess
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlparse
 
+from doubts import is_shut_out
 from outcome import playing
 from rig import FLUSH, Cluster, M, Nbd
 
 IS_CONTROL = "control" in sys.argv
 NO_HOLE = DISCONNECT = 2
+# A QEMU that is shut out gives its guest the error after this time.
+IMPATIENT = "file.reconnect-delay=2"
 SECRET, LUKS = ["--object", "secret,id=key,data=secret"], "luks,key-secret=key"
 
 
@@ -86,13 +90,18 @@ def succeeds(uri: str, driver: str, command: str) -> bool:
     return subprocess.run(words, check=False, timeout=200).returncode == 0
 
 
+class QemuError(Exception):
+    """The monitor has refused a command."""
+
+
 class Guest:
     """A real QEMU, by default with its default `werror`. Its test protocol drives a legacy virtio-blk disk, so no kernel is needed."""
 
     PORTS, RING, HEADERS, STATUSES, DATA = 0xC000, 0x100000, 0x200000, 0x210000, 0x300000
     PENDING = 0xFF
 
-    def __init__(self, c: Cluster, uri: str, options: str = "format=raw") -> None:
+    def __init__(self, c: Cluster, uri: str, options: str = "format=raw", incoming: str = "") -> None:
+        """With `incoming`, it awaits a migration at that address, and then `cont`."""
         Path(c.d, "halt.rom").write_bytes(b"\xf4" * 65536)
         (qtest, qtest_end), (monitor, monitor_end) = socket.socketpair(), socket.socketpair()
         words = f"""qemu-system-x86_64 -accel tcg -m 64 -nodefaults -display none -bios {c.d}/halt.rom -qtest-log /dev/null
@@ -100,12 +109,15 @@ class Guest:
             -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
             -object secret,id=key,data=secret
             -drive file={uri},file.reconnect-delay=86400,{options},if=none,id=disk -device virtio-blk-pci,drive=disk,addr=4"""
+        words += f" -S -incoming {incoming}" * bool(incoming)
         c.p["qemu"] = subprocess.Popen(words.split(), pass_fds=[qtest_end.fileno(), monitor_end.fileno()])
         qtest.settimeout(120)
         monitor.settimeout(120)
         self.qtest, self.monitor, self.requests = qtest.makefile("rw"), monitor.makefile("rw"), 0
         self.monitor_socket = monitor
         self.ask("qmp_capabilities")
+        if incoming:
+            return
         for register, value in ((0x10, self.PORTS), (4, 5)):
             self.drive(f"outl 0xcf8 {1 << 31 | 4 << 11 | register}")
             self.drive(f"outl 0xcfc {value}")
@@ -121,10 +133,19 @@ class Guest:
         assert answer.startswith("OK"), answer
         return answer[2:].strip()
 
-    def ask(self, command: str) -> dict:
+    def ask(self, command: str, **arguments: str) -> dict:
         # A write to the file would drop the events that it has read ahead, and may leave half of one.
-        self.monitor_socket.sendall(json.dumps({"execute": command}).encode() + b"\n")
-        return next(it["return"] for it in map(json.loads, self.monitor) if "return" in it)
+        self.monitor_socket.sendall(json.dumps({"execute": command, "arguments": arguments}).encode() + b"\n")
+        answer = next(it for it in map(json.loads, self.monitor) if "return" in it or "error" in it)
+        if "error" in answer:
+            raise QemuError(answer["error"]["desc"])
+        return answer["return"]
+
+    def try_to_back_up(self, c: Cluster) -> None:
+        """Runs `drive-backup`, as `virsh backup-begin` does, until it has ended or failed."""
+        with suppress(QemuError):
+            self.ask("drive-backup", device="disk", sync="full", format="qcow2", target=f"{c.d}/backup")
+        c.wait(lambda: not self.ask("query-block-jobs"))
 
     def poke(self, address: int, data: bytes) -> None:
         self.drive(f"write {address} {len(data)} 0x{data.hex()}")
@@ -165,6 +186,16 @@ class Guest:
 
         c.wait(has_ended)
         return self.outcomes()
+
+    def carry_on_unless_shut_out(self, c: Cluster) -> bytes:
+        """The same, but returns nothing if the gateway says that it has shut the guest out."""
+        c.wait(lambda: is_shut_out(c) or self.is_at_rest())
+        return b"" if is_shut_out(c) else self.carry_on(c)
+
+
+def fence(c: Cluster, gateway: str = "g0") -> None:
+    """What a cluster must do about a remote sharer before a survivor takes its work over."""
+    c.sh("volume", "detach", "v", "--node", gateway)
 
 
 def restart_cleanly(c: Cluster, gateway: str) -> None:

@@ -71,6 +71,7 @@ impl Site {
     pub fn with_volume(servers: usize) -> Self {
         let mut site = Self::with_servers(servers);
         let addresses = [
+            "--no-proxy",
             "--listen",
             &site.nbd().to_string(),
             "--metrics",
@@ -79,9 +80,6 @@ impl Site {
         site.join("host", &site.token("gateway g"))
             .args(addresses)
             .succeeds();
-        let config = site.path("host/gateway.toml");
-        let settings = std::fs::read_to_string(&config).unwrap();
-        std::fs::write(config, format!("behind_proxy = false\n{settings}")).unwrap();
         site.start("g");
         site.command("volume create vol0 --size 64M").succeeds();
         site.export = export_name(&site.command("volume attach vol0 --node g").succeeds()).into();

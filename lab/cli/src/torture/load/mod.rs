@@ -11,7 +11,7 @@ mod recorder;
 mod schedule;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -21,7 +21,6 @@ use stonework_client::Volume;
 use stonework_dev::wait_until;
 use stonework_lab_harness::nbd::Uri;
 
-use crate::second_copies::SecondCopies;
 pub(crate) use recorder::{Call, Caller, Incident, IncidentKind, Recorder};
 pub(crate) use schedule::Plan;
 
@@ -34,6 +33,8 @@ pub(crate) struct SessionState {
     stop: AtomicBool,
     /// The client is to wait for no more answers.
     abandon: AtomicBool,
+    /// Another session may have abandoned a write, which shuts out all the TCP clients of a shared attachment.
+    may_be_shut_out: AtomicBool,
 }
 
 /// One client, on a thread of its own.
@@ -48,18 +49,17 @@ pub(crate) struct Session {
 
 impl Session {
     /// Starts a client that keeps several NBD requests in flight, and reconnects whenever its
-    /// connection breaks. All the clients of one shared attachment have the same `second_copies`.
+    /// connection breaks.
     pub(crate) fn over_nbd(
         recorder: &Arc<Recorder>,
         host: &str,
         volume: &str,
         uri: &Uri,
         plan: Plan,
-        second_copies: Option<SecondCopies>,
     ) -> Self {
         let target = uri.clone();
         Self::spawn(recorder, host, volume, move |caller, state| {
-            nbd::run(caller, state, &target, plan, second_copies.as_ref())
+            nbd::run(caller, state, &target, plan)
         })
     }
 
@@ -120,6 +120,7 @@ impl Session {
             .filter(|session| !session.has_ended())
             .map(Self::to_string)
             .collect();
+        (sessions.iter()).for_each(|session| session.state.may_be_shut_out.store(true, SeqCst));
         sessions
             .iter()
             .for_each(|session| session.state.abandon.store(true, Relaxed));

@@ -3,10 +3,10 @@
 //! When a connection breaks, the writes in flight on it may or may not have taken effect. They are
 //! recorded as attempts, and the client connects again.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -15,41 +15,28 @@ use stonework_lab_harness::nbd::{Client, Command, Uri};
 use super::recorder::Call;
 use super::schedule::Schedule;
 use super::{Caller, IncidentKind, Plan, SessionState};
-use crate::second_copies::SecondCopies;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_WAIT: Duration = Duration::from_millis(50);
-const EIO: u32 = 5;
 const ESHUTDOWN: u32 = 108;
 
-pub(super) fn run(
-    mut caller: Caller,
-    state: &SessionState,
-    uri: &Uri,
-    plan: Plan,
-    second_copies: Option<&SecondCopies>,
-) -> Result<()> {
+pub(super) fn run(mut caller: Caller, state: &SessionState, uri: &Uri, plan: Plan) -> Result<()> {
     let mut schedule = Schedule::new(plan);
     while !state.stop.load(Relaxed) && !state.abandon.load(Relaxed) {
         let Ok(mut client) = Client::connect(uri, CONNECT_TIMEOUT) else {
             std::thread::sleep(RECONNECT_PAUSE);
             continue;
         };
-        let ending = run_connection(
-            &mut client,
-            &mut caller,
-            &mut schedule,
-            state,
-            second_copies,
-        );
+        let ending = run_connection(&mut client, &mut caller, &mut schedule, state);
         for (request, call) in client.abandon() {
             caller.gave_up(call);
             schedule.lost(request);
         }
         match ending? {
             None => break,
+            Some(IncidentKind::Dropped(_)) if state.may_be_shut_out.load(SeqCst) => break,
             Some(incident) => caller.note(incident),
         }
         std::thread::sleep(RECONNECT_PAUSE);
@@ -63,10 +50,7 @@ fn run_connection(
     caller: &mut Caller,
     schedule: &mut Schedule,
     state: &SessionState,
-    second_copies: Option<&SecondCopies>,
 ) -> Result<Option<IncidentKind>> {
-    let witness = second_copies.map(SecondCopies::connect);
-    let witness = witness.as_ref();
     let export = client.export();
     let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
     ensure!(
@@ -77,7 +61,7 @@ fn run_connection(
     caller.connected(block_bytes);
     caller.backdate_link(age);
     schedule.begin_with(caller.reads_of_recent_writes());
-    let mut open = BTreeMap::new();
+    let mut open = BTreeSet::new();
     let mut latest_success_ns = 0;
     while !state.abandon.load(Relaxed) {
         let mut exhausted = state.stop.load(Relaxed);
@@ -86,18 +70,14 @@ fn run_connection(
                 exhausted = true;
                 break;
             };
-            let sent_at = witness.map_or(0, |it| it.note_request(request));
             let call = caller.begin(request);
-            open.insert(call.order(), sent_at);
+            open.insert(call.order());
             caller.fill(call, client.queue(request, call));
         }
         if exhausted && client.in_flight() == 0 {
             // Without the wait, the next fault could kill a gateway that has yet to read this.
-            let has_left = client.disconnect(DISCONNECT_TIMEOUT).is_ok();
-            let failure = witness
-                .filter(|_| has_left)
-                .and_then(|it| it.note_disconnect().err());
-            return Ok(failure.map(IncidentKind::Failed));
+            let _ = client.disconnect(DISCONNECT_TIMEOUT);
+            return Ok(None);
         }
         let pause = if exhausted || client.in_flight() == schedule.depth() {
             MAX_WAIT
@@ -107,12 +87,7 @@ fn run_connection(
         let mut recorded = Ok(());
         let mut incident_kind = None;
         let exchanged = exchange(client, pause.min(MAX_WAIT), |call, reply| {
-            let sent_at = open.remove(&call.order()).unwrap_or_default();
-            if let Some(witness) = witness.filter(|_| reply.is_ok())
-                && let Err(why) = witness.note_success(call.request, sent_at)
-            {
-                incident_kind.get_or_insert(IncidentKind::Failed(why));
-            }
+            open.remove(&call.order());
             match reply {
                 // A flush needs no server, so it shows no progress.
                 Ok(_) if call.request.command == Command::Flush => {}
@@ -121,10 +96,6 @@ fn run_connection(
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}
-                Err(EIO) if witness.is_some_and(|it| it.allows_refusal(call.request, sent_at)) => {
-                    caller.gave_up(call);
-                    schedule.lost(call.request);
-                }
                 Err(error) => {
                     caller.gave_up(call);
                     schedule.lost(call.request);
@@ -141,10 +112,7 @@ fn run_connection(
             }
         });
         recorded?;
-        let oldest_ns = open
-            .keys()
-            .next()
-            .map_or(u64::MAX, |&(invoked_ns, _)| invoked_ns);
+        let oldest_ns = open.first().map_or(u64::MAX, |&(invoked_ns, _)| invoked_ns);
         state
             .served_through_ns
             .store(latest_success_ns.min(oldest_ns), Relaxed);
