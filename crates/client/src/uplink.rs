@@ -107,9 +107,16 @@ impl Uplink {
         let mut manager = idle.unwrap_or_else(|| self.client());
         let result = call(&mut manager);
 
+        // A manager may take no new connections and still serve its old ones, so those are used first.
         let mut idle = lock(&self.0.idle);
-        if idle.len() < MAX_IDLE_LINKS {
-            idle.push(manager);
+        let place = if manager.is_connected() {
+            idle.len()
+        } else {
+            0
+        };
+        idle.insert(place, manager);
+        if idle.len() > MAX_IDLE_LINKS {
+            idle.remove(0);
         }
         result
     }
@@ -125,5 +132,42 @@ impl Uplink {
             job();
             when_done();
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use stonework_control::ManagerAddress;
+    use stonework_control::message::{self, PROTOCOL, Reply, Response};
+    use stonework_net::{Connection, tls};
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_works_is_used_before_one_that_has_failed_later() {
+        let key = NodeKey::from_seed([1; 32]);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = ManagerAddress {
+            addresses: vec![listener.local_addr().unwrap().to_string()],
+            key: key.public(),
+        };
+        let config = tls::server_config(&key, PROTOCOL);
+        std::thread::spawn(move || {
+            let stream = listener.accept().unwrap().0;
+            let mut link = Connection::accept(stream, config, Duration::from_secs(60)).unwrap();
+            while link.receive(message::MAX_REQUEST_BYTES).is_ok() {
+                let answer = Response::Ok(Reply::Number(1));
+                link.send(&message::encode(&answer)).unwrap();
+            }
+        });
+        let manager = ManagerClient::new(key.clone(), address);
+        let uplink = Uplink::new(&Helpers::start().unwrap(), key, manager);
+
+        uplink.call(|_never_connects| uplink.call(ManagerClient::start_scrub).unwrap());
+
+        assert!(uplink.call(|manager| manager.is_connected()));
     }
 }

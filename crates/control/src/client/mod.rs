@@ -167,6 +167,11 @@ impl ManagerClient {
         self.manager.key
     }
 
+    /// Whether the last call has left a connection open.
+    pub fn is_connected(&self) -> bool {
+        self.link.is_some()
+    }
+
     /// Closes the connection, so that the next call makes a new one.
     pub fn disconnect(&mut self) {
         self.link = None;
