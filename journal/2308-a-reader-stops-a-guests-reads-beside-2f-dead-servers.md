@@ -25,3 +25,5 @@
 Servers that die during a change of mode or a close also still stop reads. Entries 2628, 2629, 2802 and 2804 have more.
 
 **Tests.** `watched_holders::` in the simulator, with the mutants `reads_past_own_entries`, `few_own_witnesses` and `leaves_without_quorums`, and `lab/reproducers/finds/sharing/a_reader_stops_a_guests_reads_beside_2f_dead_servers.py`. One of those stories is expected to fail.
+
+**Later.** Since [3000](3000-the-mode-follows-the-attachment.md) the guest stays the holder, so all of this is gone, and so are those rules. The stories are now in `followers::`, and all pass.

@@ -12,3 +12,5 @@
 That one is meant to end a writer which a manager on a snapshot may lack. If it waited for quorums, it could fence nobody beside 2f dead servers, so it has been left.
 
 **Tests.** `readers_that_leave_beside_two_dead_servers_fence_no_shared_log`, and `lab/reproducers/finds/suspects/a_new_epoch_of_grants_stops_a_guests_reads_beside_2f_dead.py`, which with `detach` is expected to fail.
+
+**Fixed** by [3000](3000-the-mode-follows-the-attachment.md): the guest's log is no longer shared, so no epoch fences it. The script passes.

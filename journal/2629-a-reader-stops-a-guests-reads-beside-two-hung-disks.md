@@ -9,3 +9,5 @@
 **Open.** An untried fix is to ask with a request that is stored, such as an empty notice.
 
 **Test.** `lab/reproducers/finds/slow/a_reader_stops_a_guests_reads_beside_two_hung_disks.py`, which is expected to fail.
+
+**Fixed** by [3000](3000-the-mode-follows-the-attachment.md): the guest no longer changes its log, and the steward deposes it only once quorums have stored a row. The script passes, and its reader now reads.

@@ -9,3 +9,5 @@
 **Open.** No fix has been tried. A holder that could plead its own view could also keep readers away for ever by lying.
 
 **Test.** `lab/reproducers/finds/suspects/a_reader_stops_the_reads_of_a_guest_that_is_cut_off_from_two_servers.py`, which is expected to fail.
+
+**Fixed** by [3000](3000-the-mode-follows-the-attachment.md). If the reader waits for a write that the guest cannot commit, the steward still deposes the guest, which opens the idle volume again and reads on. The script passes, also with `uncommitted`.

@@ -9,3 +9,5 @@
 **Open.** No fix has been tried. A term has one proposal for each revision, so that record cannot be called off without a change of the protocol.
 
 **Test.** `lab/reproducers/finds/suspects/a_reader_hangs_if_two_servers_die_as_a_close_ends.py`, which rests on a race, and failed in 13 of 20 runs.
+
+**Narrowed** by [3000](3000-the-mode-follows-the-attachment.md): an exclusive guest has no shared log, so only readers of a volume that nobody holds, and sharers, are left.

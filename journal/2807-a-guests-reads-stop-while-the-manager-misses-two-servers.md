@@ -9,3 +9,5 @@
 **Open.** An untried fix is that the manager holds such an opening back, and the guest shares until it is granted.
 
 **Test.** `lab/reproducers/finds/suspects/a_guests_reads_stop_when_its_reader_leaves_while_the_manager_misses_two_servers.py`, which is expected to fail.
+
+**Fixed** by [3000](3000-the-mode-follows-the-attachment.md): a reader's leaving no longer makes the guest open the volume. The script passes.

@@ -10,8 +10,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1490](1490-a-second-engine.md) | A second engine |
 | [1491](1491-async-tasks-without-io.md) | The second engine's logic is `async`, on a driver that does no I/O |
 | [1492](1492-a-log-names-its-members-runs.md) | A log names its members' runs |
-| [1510](1510-the-seal-of-a-segment.md) | 1510. The seal of a segment |
-| [1511](1511-going-round-a-late-server.md) | 1511. Going round a late server |
+| [1510](1510-the-seal-of-a-segment.md) | The seal of a segment |
+| [1511](1511-going-round-a-late-server.md) | Going round a late server |
 | [1515](1515-the-catalog-as-a-merkle-b-tree.md) | The catalog as a Merkle B-tree |
 | [1516](1516-one-catalog-decides-for-each-segment.md) | One catalog decides for each segment |
 | [1520](1520-an-index-with-a-delta-in-every-page.md) | An index with a delta in every page |
@@ -22,15 +22,15 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1531](1531-a-store-takes-what-is-promised.md) | A store takes the space that has been promised |
 | [1535](1535-the-manager-makes-records.md) | How the manager makes a volume's records |
 | [1536](1536-how-quotas-are-shared.md) | How the manager shares out quotas |
-| [1540](1540-one-thread-owns-a-volume.md) | 1540. One thread owns a volume |
+| [1540](1540-one-thread-owns-a-volume.md) | One thread owns a volume |
 | [1545](1545-stories-catch-the-mutants-and-seeds-find-the-rest.md) | Stories catch the second engine's mutants, and seeds look for what nobody thought of |
 | [1546](1546-a-later-term-and-a-later-disk-leave-a-mark.md) | A log refuses the terms before its own, and a new disk leaps past the lost one |
-| [1550](1550-a-second-opinion-on-the-seals.md) | 1550. A second opinion on the seals |
-| [1551](1551-the-lies-of-the-second-engine.md) | 1551. The lies of the second engine |
+| [1550](1550-a-second-opinion-on-the-seals.md) | A second opinion on the seals |
+| [1551](1551-the-lies-of-the-second-engine.md) | The lies of the second engine |
 | [1555](1555-registers-by-sector.md) | A shared log keeps a register for each sector |
 | [1556](1556-stamps-only-from-the-steward.md) | Stamps have a tree of their own, and only the steward's count |
 | [1560](1560-the-second-engines-baseline.md) | The second engine's baseline |
-| [1565](1565-the-first-check-of-the-second-engine.md) | 1565. The first check of the second engine |
+| [1565](1565-the-first-check-of-the-second-engine.md) | The first check of the second engine |
 | [1570](1570-attachments-in-shared-mode.md) | Readers, standbys and sharers in the manager and the gateway |
 | [1575](1575-a-review-of-full-disks.md) | A review of full disks |
 | [1580](1580-upgrading-stored-data.md) | Upgrading stored data |
@@ -49,17 +49,17 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1680](1680-review-of-the-protocol.md) | A review of the protocol |
 | [1681](1681-a-second-review-of-full-disks.md) | A second review of full disks |
 | [1682](1682-review-of-the-managers-restore.md) | A review of the manager's restore |
-| [1685](1685-a-second-reading-of-the-changed-checks.md) | 1685. A second reading of the changed checks |
+| [1685](1685-a-second-reading-of-the-changed-checks.md) | A second reading of the changed checks |
 | [1686](1686-stalls-that-the-long-checks-found.md) | Stalls that the long checks found |
-| [1687](1687-two-stalls-among-fresh-seeds.md) | 1687. Two stalls among fresh seeds |
-| [1690](1690-a-whole-tree-before-the-swap.md) | 1690. A whole tree before the swap |
+| [1687](1687-two-stalls-among-fresh-seeds.md) | Two stalls among fresh seeds |
+| [1690](1690-a-whole-tree-before-the-swap.md) | A whole tree before the swap |
 | [1700](1700-freeing-litter-and-whole-large-blocks.md) | Freeing litter, and allocating large blocks whole |
 | [1705](1705-the-last-findings-of-two-reviews.md) | The last findings of two reviews |
 | [1710](1710-counting-what-snapshots-keep.md) | Counting what snapshots keep |
 | [1711](1711-renewing-pinned-parts.md) | Renewing pinned parts |
 | [1720](1720-clones-and-rollbacks.md) | Clones and rollbacks |
-| [1730](1730-a-difference-compares-two-trees.md) | 1730. A difference compares two trees |
-| [1731](1731-what-df-promises.md) | 1731. What `df` promises, and where a volume's figures come from |
+| [1730](1730-a-difference-compares-two-trees.md) | A difference compares two trees |
+| [1731](1731-what-df-promises.md) | What `df` promises, and where a volume's figures come from |
 | [1740](1740-what-the-operator-is-told.md) | What the operator is told |
 | [1750](1750-the-http-api-and-tenants.md) | The HTTP API and tenants |
 | [1755](1755-a-csi-driver-with-a-bridge-of-its-own.md) | A CSI driver with a bridge of its own |
@@ -70,7 +70,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [1777](1777-libvirt-9-and-reconnection.md) | libvirt 9.0 and reconnection |
 | [1780](1780-a-review-of-snapshots-and-clones.md) | A review of snapshots and clones |
 | [1785](1785-a-review-of-the-api-and-the-operators-commands.md) | A review of the API and the operator's commands |
-| [1790](1790-the-swap.md) | 1790. The swap |
+| [1790](1790-the-swap.md) | The swap |
 | [1800](1800-late-copies.md) | Late copies of writes and requests |
 | [1810](1810-wake-ups-are-not-the-gap.md) | Wake-ups are not the gap |
 | [1820](1820-the-bytes-of-an-overwrite.md) | The bytes of an overwrite |
@@ -231,8 +231,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2317](2317-overwrites-hang-after-a-restart-on-a-full-xfs.md) | After a restart on a full XFS, overwrites hang in promised space |
 | [2318](2318-overwrites-hang-while-a-full-server-sheds-shards.md) | While a full server sheds shards, one dead server stalls overwrites for a minute at a time |
 | [2319](2319-a-full-dev-cluster-loses-its-manager-and-overwrites-hang.md) | A full dev cluster loses its manager, overwrites hang, and `dev up` fails |
-| [2320](2320-small-reads-beside-a-reader-take-the-gateway-past-its-memory.md) | Small reads of a volume in shared mode take the gateway past `memory_bytes` |
-| [2321](2321-a-gateway-passes-its-memory-when-reads-stall.md) | A gateway takes up to twice its `memory_bytes` while reads wait for paused servers |
+| [2320](2320-small-reads-beside-a-reader-take-the-gateway-past-its-memory.md) | Small reads of a volume in shared mode took the gateway past `memory_bytes` |
+| [2321](2321-a-gateway-passes-its-memory-when-reads-stall.md) | A gateway took up to twice its `memory_bytes` while reads waited for paused servers |
 | [2322](2322-a-read-hangs-behind-one-stalled-write-on-a-busy-host.md) | With 2f servers down or full disks, a guest with ONE waiting write cannot read, if its host has nine other busy guests |
 | [2323](2323-a-pods-reads-hang-behind-sixteen-writes-on-full-disks.md) | A pod's reads hang behind sixteen writes on full disks |
 | [2324](2324-an-xfs-claim-cannot-be-read-or-emptied-on-full-disks.md) | On full disks an XFS claim cannot be mounted, so neither read nor emptied |
@@ -309,6 +309,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2511](2511-a-clones-trim-of-holes-gets-enospc.md) | A clone's trim of holes gets ENOSPC |
 | [2512](2512-no-server-can-be-drained-or-removed.md) | No server can be drained or removed |
 | [2513](2513-new-volumes-hang-in-a-repaired-cluster.md) | New volumes hang in a repaired cluster |
+| [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
+| [2515](2515-a-lost-volume-can-never-be-deleted.md) | A lost volume can never be deleted |
 | [2516](2516-a-servers-removal-never-ends.md) | A server's removal never ends |
 | [2517](2517-a-detached-volume-is-unreadable-after-a-power-cut.md) | A detached volume is unreadable after a power cut |
 | [2518](2518-a-detached-volume-is-unreadable-after-a-reader-has-left.md) | A detached volume is unreadable after a reader has left |
@@ -318,8 +320,6 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2522](2522-a-shared-volume-hangs-for-good.md) | A shared volume hangs for good |
 | [2523](2523-a-volume-never-opens-while-a-snapshot-waits.md) | A volume never opens while a snapshot waits |
 | [2524](2524-volumes-never-open-after-their-gateways-crash.md) | Volumes never open after their gateway's crash |
-| [2514](2514-a-deletion-never-ends-and-its-name-is-never-free.md) | A deletion never ends, and its name is never free |
-| [2515](2515-a-lost-volume-can-never-be-deleted.md) | A lost volume can never be deleted |
 | [2525](2525-a-restarted-gateway-takes-back-another-tenants-volume.md) | A restarted gateway takes back another tenant's volume |
 | [2526](2526-a-removed-tenants-token-works-on-a-snapshot.md) | A removed tenant's token works on a snapshot |
 | [2527](2527-a-revoked-api-token-works-again.md) | A revoked API token works again |
@@ -330,8 +330,87 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2532](2532-an-ended-join-token-admits-an-admin.md) | An ended join token admits an admin |
 | [2533](2533-the-removal-of-an-images-server-never-ends.md) | The removal of an image's server never ends |
 | [2534](2534-the-manager-does-not-start-and-needs-its-back-up.md) | The manager does not start, and needs its back-up |
+| [2600](2600-writes-stall-for-a-minute-after-hung-servers-are-rebooted.md) | Writes stall for a minute after hung servers are rebooted |
+| [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |
+| [2602](2602-a-sharers-large-write-starves-behind-its-small-ones.md) | A sharer's large write starves behind its small ones |
+| [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
+| [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |
+| [2622](2622-a-reader-took-a-manager-that-held-its-petition-for-an-absent-one.md) | A reader took a manager that held its petition for an absent one |
+| [2623](2623-a-writer-that-came-and-went-left-a-volume-unreadable.md) | A writer that came and went left a detached volume unreadable |
+| [2624](2624-new-logs-were-made-on-blank-disks.md) | New logs were made on blank disks that waited for admission |
+| [2625](2625-blank-disks-were-admitted-beside-writes-in-the-log.md) | Blank disks were admitted beside writes that were only in the log |
+| [2626](2626-a-guests-reads-stopped-when-servers-returned.md) | A guest's reads stopped when servers returned while no manager ran |
+| [2627](2627-a-guest-that-took-over-beside-a-reader-reads-nothing.md) | A guest that took over beside a reader reads nothing beside 2f dead servers |
+| [2628](2628-a-new-epoch-of-grants-stops-a-guests-reads.md) | A new epoch of grants stops a guest's reads beside 2f dead servers |
+| [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |
+| [2630](2630-old-answers-passed-for-a-quorum.md) | Old answers passed for a quorum |
+| [2631](2631-import-diff-failed-beside-two-paused-servers.md) | `import-diff` failed beside two paused servers |
+| [2632](2632-a-rollback-after-an-export-leaves-a-volume-unreadable.md) | A rollback after an export beside 2f dead servers leaves the volume unreadable |
+| [2640](2640-a-copy-that-qemu-cuts-anew-undid-a-sharers-write.md) | A copy that QEMU cuts anew undid a sharer's write |
+| [2641](2641-a-killed-sharers-write-outlived-its-wait.md) | A killed sharer's write outlived its wait |
+| [2642](2642-a-write-that-was-not-yet-overdue-paused-the-other-sharers.md) | A write that was not yet overdue paused the other sharers |
+| [2643](2643-a-clean-restart-gives-eio-to-a-write-that-waits-for-the-manager.md) | A clean restart gives EIO to a write that waits for the manager |
+| [2644](2644-short-waits-used-up-a-connections-keep-alives.md) | Short waits used up a connection's keep-alives |
+| [2645](2645-a-dead-hosts-stalled-writes-limited-its-successor.md) | A dead host's stalled writes limited its successor |
+| [2646](2646-a-write-in-parts-that-had-changed-nothing-got-eio.md) | A write in parts that had changed nothing got EIO |
+| [2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md) | A stall of 20 s gives a TCP sharer EIO |
+| [2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) | Blank disks vote after a start on a snapshot with a slow clock |
+| [2661](2661-a-former-disk-vouches-for-a-later-log.md) | A former disk vouches for a later log |
+| [2662](2662-a-failed-deletion-of-a-snapshot-takes-effect-after-a-rollback-and-a-restore.md) | A failed deletion of a snapshot takes effect after a rollback and a restore |
+| [2663](2663-writes-hang-after-two-small-servers-are-moved-to-one-rack.md) | Writes hang after two small servers are moved to one rack |
+| [2664](2664-a-hosts-revoked-api-token-is-obeyed-on-a-snapshot.md) | A host's revoked API token is obeyed on a snapshot |
+| [2665](2665-blank-leavers-fork-a-group-that-was-empty-in-the-back-up.md) | Blank leavers fork a group that was empty in the back-up |
+| [2666](2666-a-salvage-and-a-replacement-wait-for-each-other.md) | A salvage and a replacement wait for each other |
+| [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |
+| [2668](2668-a-restore-drops-the-groups-that-a-growth-had-yet-to-add.md) | A restore drops the groups that a growth had yet to add |
+| [2669](2669-a-restore-forgets-a-revocation-behind-a-trace.md) | A restore forgets a revocation behind a trace |
+| [2670](2670-a-salvage-succeeds-for-a-deleted-namesake.md) | A salvage succeeds for a deleted namesake |
+| [2671](2671-a-failed-renaming-takes-effect-after-a-rollback-and-a-restore.md) | A failed renaming takes effect after a rollback and a restore |
+| [2672](2672-a-deleted-image-cannot-be-salvaged-by-its-name-after-a-restore.md) | A deleted image cannot be salvaged by its name after a restore |
+| [2673](2673-a-failed-detach-stops-a-guest-in-a-later-restore.md) | A failed detach stops a guest in a later restore |
 | [2680](2680-ok-while-a-programs-calls-hang.md) | The health is `ok` while the calls of a program that uses the library hang |
 | [2681](2681-init-failed-after-the-loss-of-the-admins-key.md) | `init` failed after the loss of the admin's key |
+| [2682](2682-no-member-of-a-hosts-old-record-is-left.md) | No member of a host's old record is left |
+| [2683](2683-a-detach-left-no-line-in-the-audit-trail.md) | A detach could leave no line in the audit trail |
+| [2684](2684-a-scrub-succeeded-with-a-server-unread.md) | A scrub succeeded though a server had read nothing |
+| [2685](2685-a-manager-exits-during-a-back-up.md) | A manager exits if it starts during a back-up |
+| [2686](2686-a-repeated-upgrade-skips-a-confirmation.md) | A repeated upgrade does not wait for its copy's name |
+| [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
+| [2688](2688-rebuilt-disks-still-count-as-blank.md) | Rebuilt disks still count as blank after `--wait-ok` |
+| [2700](2700-a-repeated-request-confirmed-a-later-snapshot.md) | A repeated request confirmed a later snapshot |
+| [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |
+| [2702](2702-two-reads-disagree-on-the-order-of-two-sectors.md) | Two reads disagree on the order of two sectors |
+| [2703](2703-a-repeated-clone-described-another-volume.md) | A repeated clone described another volume |
+| [2704](2704-a-csi-clone-of-another-source-succeeded.md) | A CSI clone of another source succeeded |
+| [2705](2705-a-claim-with-large-blocks-never-mounted.md) | A claim with large blocks never mounted |
+| [2706](2706-a-grown-volume-gets-enospc-beside-empty-servers.md) | A grown volume gets ENOSPC beside empty servers |
+| [2707](2707-large-reads-of-overlapping-entries-take-a-gateway-past-its-memory.md) | Large reads of overlapping entries take a gateway past its memory |
+| [2800](2800-torture-took-any-new-log-for-a-detach.md) | Torture took any new log for a detach in force |
+| [2801](2801-a-writer-that-only-read-opened-its-volume-too-soon.md) | A writer that only read opened its volume too soon, or never |
+| [2802](2802-a-reader-stops-a-guest-that-is-cut-off-from-two-servers.md) | A reader stops the reads of a guest that is cut off from two servers |
+| [2803](2803-a-pack-beside-dead-servers-leaves-an-old-write-thin.md) | A guest cannot read an old write once the two dead servers have changed twice |
+| [2804](2804-reads-hang-if-2f-servers-die-as-a-close-ends.md) | Reads hang if the last of 2f servers dies as a close ends |
+| [2805](2805-a-paused-manager-let-a-writer-open.md) | A paused manager let a writer leave a volume unreadable |
+| [2806](2806-a-guest-that-started-beside-2f-dead-never-writes.md) | A guest that started beside 2f dead servers never writes, though both are replaced |
+| [2807](2807-a-guests-reads-stop-while-the-manager-misses-two-servers.md) | A guest's reads stop when its reader leaves while the manager is cut off from two servers |
+| [2820](2820-back-ups-restores-and-migrations-left-no-audit-line.md) | Back-ups, restores and migrations left no audit line |
+| [2821](2821-a-killed-import-leaves-half-an-image-in-an-existing-volume.md) | A killed import leaves half an image in an existing volume |
+| [2822](2822-a-name-was-confirmed-for-a-deleted-namesake.md) | A name was confirmed for a deleted namesake |
+| [2823](2823-an-old-volume-that-stalls-holds-up-the-upgrade.md) | An old volume that stalls holds up the upgrade |
+| [2824](2824-a-restore-just-after-a-change-of-key-takes-the-guests-disks.md) | A restore just after a change of key takes the guests' disks |
+| [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md) | A write of a block lands beneath one of its sectors |
+| [2841](2841-a-killed-sharers-write-outlived-its-rate-limit.md) | A killed sharer's write waited for its rate limit, and undid a survivor's |
+| [2842](2842-a-dead-sharers-20-s-did-not-run-in-its-rate-limit.md) | A dead sharer's 20 s did not run while its writes waited for the rate limit |
+| [2843](2843-a-look-during-a-short-wait-gave-a-sharer-eio.md) | A look at a sharer's URI during a short wait gave its guest EIO |
+| [2844](2844-a-powered-off-sharers-write-landed-after-a-short-wait.md) | A powered-off sharer's write landed when a short wait ended |
+| [2845](2845-a-long-write-gives-a-tcp-sharer-eio.md) | A long write gives a TCP sharer EIO |
+| [2846](2846-a-clean-restart-gave-eio-to-throttled-writes.md) | A clean restart gave EIO to a sharer's writes that waited for the rate limit |
+| [2847](2847-a-dead-sharers-long-write-went-on-behind-a-proxy.md) | A dead sharer's long write went on behind a proxy |
+| [2848](2848-a-dead-sharers-write-waited-behind-its-old-connection.md) | A dead sharer's write waited behind its old connection |
+| [2849](2849-old-input-counted-as-a-sign-of-life.md) | Old input counted as a sign of life |
+| [2850](2850-a-restarted-guest-got-eio-where-it-had-read.md) | A restarted guest got EIO where it had just read |
+| [2851](2851-a-suspended-entry-in-a-cut-link-undid-a-survivors-write.md) | A suspended entry in a cut link undid a survivor's write |
+| [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |
 | [2860](2860-a-change-of-key-undid-the-operators-chgrp.md) | A change of key undid the operator's `chgrp` |
 | [2861](2861-an-export-changed-its-files-owner-and-mode.md) | An export changed its file's owner and mode |
 | [2862](2862-an-export-to-the-standard-output-was-not-sparse.md) | An export to the standard output was not sparse |
@@ -342,103 +421,35 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2867](2867-the-hint-for-a-full-etcd-named-a-command-that-fails.md) | The hint for a full etcd named a command that fails |
 | [2868](2868-qemu-refused-the-uri-that-attach-prints.md) | QEMU refused the URI that `attach` prints |
 | [2869](2869-upgrading-did-not-say-how-a-host-runs-both-gateways.md) | UPGRADING did not say how a host runs both gateways |
-| [2682](2682-no-member-of-a-hosts-old-record-is-left.md) | No member of a host's old record is left |
 | [2870](2870-a-scrub-repeats-old-findings.md) | A scrub repeats old findings |
 | [2871](2871-servers-waited-for-a-manager-that-had-died.md) | Servers waited for a manager that had died |
 | [2872](2872-a-slow-server-did-not-get-in-sync.md) | A slow server did not get in sync |
 | [2873](2873-a-liar-took-a-name-for-good.md) | A liar took a name for good |
+| [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) | The entry of a sharer that died unseen undoes a survivor's write |
 | [2875](2875-a-server-is-removed-behind-a-host-that-has-just-opened.md) | A server is removed behind a host that has just opened a snapshot |
 | [2876](2876-csi-sanity-missed-its-own-connection.md) | csi-sanity missed its own connection |
 | [2877](2877-can-stop-said-yes-beside-a-full-small-server.md) | `can-stop` said yes beside a full small server |
 | [2878](2878-a-killed-copy-could-not-be-run-again-at-once.md) | A killed copy could not be run again at once |
 | [2879](2879-a-scrub-forgets-damage-after-a-servers-restart.md) | A scrub forgets damage after a server's restart |
-| [2620](2620-a-liar-hides-a-dead-sharers-entry.md) | A liar hides a dead sharer's entry from block status and large reads |
-| [2621](2621-a-replayed-timestamp-lifts-a-dead-sharer.md) | A replayed timestamp lifts a dead sharer beyond its survivor |
-| [2660](2660-blank-disks-vote-after-a-start-on-a-snapshot-with-a-slow-clock.md) | Blank disks vote after a start on a snapshot with a slow clock |
-| [2661](2661-a-former-disk-vouches-for-a-later-log.md) | A former disk vouches for a later log |
-| [2662](2662-a-failed-deletion-of-a-snapshot-takes-effect-after-a-rollback-and-a-restore.md) | A failed deletion of a snapshot takes effect after a rollback and a restore |
-| [2663](2663-writes-hang-after-two-small-servers-are-moved-to-one-rack.md) | Writes hang after two small servers are moved to one rack |
-| [2664](2664-a-hosts-revoked-api-token-is-obeyed-on-a-snapshot.md) | A host's revoked API token is obeyed on a snapshot |
-| [2700](2700-a-repeated-request-confirmed-a-later-snapshot.md) | A repeated request confirmed a later snapshot |
-| [2701](2701-an-old-size-after-a-short-cut.md) | An old size after a short cut |
-| [2702](2702-two-reads-disagree-on-the-order-of-two-sectors.md) | Two reads disagree on the order of two sectors |
-| [2703](2703-a-repeated-clone-described-another-volume.md) | A repeated clone described another volume |
-| [2640](2640-a-copy-that-qemu-cuts-anew-undid-a-sharers-write.md) | A copy that QEMU cuts anew undid a sharer's write |
-| [2641](2641-a-killed-sharers-write-outlived-its-wait.md) | A killed sharer's write outlived its wait |
-| [2642](2642-a-write-that-was-not-yet-overdue-paused-the-other-sharers.md) | A write that was not yet overdue paused the other sharers |
-| [2643](2643-a-clean-restart-gives-eio-to-a-write-that-waits-for-the-manager.md) | A clean restart gives EIO to a write that waits for the manager |
-| [2684](2684-a-scrub-succeeded-with-a-server-unread.md) | A scrub succeeded though a server had read nothing |
-| [2601](2601-a-disk-with-a-long-queue-counts-as-hung.md) | A disk with a long queue counts as hung |
-| [2600](2600-writes-stall-for-a-minute-after-hung-servers-are-rebooted.md) | Writes stall for a minute after hung servers are rebooted |
-| [2622](2622-a-reader-took-a-manager-that-held-its-petition-for-an-absent-one.md) | A reader took a manager that held its petition for an absent one |
-| [2623](2623-a-writer-that-came-and-went-left-a-volume-unreadable.md) | A writer that came and went left a detached volume unreadable |
-| [2624](2624-new-logs-were-made-on-blank-disks.md) | New logs were made on blank disks that waited for admission |
-| [2625](2625-blank-disks-were-admitted-beside-writes-in-the-log.md) | Blank disks were admitted beside writes that were only in the log |
-| [2665](2665-blank-leavers-fork-a-group-that-was-empty-in-the-back-up.md) | Blank leavers fork a group that was empty in the back-up |
-| [2666](2666-a-salvage-and-a-replacement-wait-for-each-other.md) | A salvage and a replacement wait for each other |
-| [2667](2667-a-pending-deletion-can-never-be-salvaged-after-a-restore.md) | A pending deletion can never be salvaged after a restore |
-| [2668](2668-a-restore-drops-the-groups-that-a-growth-had-yet-to-add.md) | A restore drops the groups that a growth had yet to add |
-| [2683](2683-a-detach-left-no-line-in-the-audit-trail.md) | A detach could leave no line in the audit trail |
-| [2685](2685-a-manager-exits-during-a-back-up.md) | A manager exits if it starts during a back-up |
-| [2686](2686-a-repeated-upgrade-skips-a-confirmation.md) | A repeated upgrade does not wait for its copy's name |
-| [2704](2704-a-csi-clone-of-another-source-succeeded.md) | A CSI clone of another source succeeded |
-| [2705](2705-a-claim-with-large-blocks-never-mounted.md) | A claim with large blocks never mounted |
-| [2644](2644-short-waits-used-up-a-connections-keep-alives.md) | Short waits used up a connection's keep-alives |
-| [2645](2645-a-dead-hosts-stalled-writes-limited-its-successor.md) | A dead host's stalled writes limited its successor |
-| [2646](2646-a-write-in-parts-that-had-changed-nothing-got-eio.md) | A write in parts that had changed nothing got EIO |
-| [2647](2647-a-stall-of-20-s-gives-a-tcp-sharer-eio.md) | A stall of 20 s gives a TCP sharer EIO |
-| [2669](2669-a-restore-forgets-a-revocation-behind-a-trace.md) | A restore forgets a revocation behind a trace |
-| [2602](2602-a-sharers-large-write-starves-behind-its-small-ones.md) | A sharer's large write starves behind its small ones |
-| [2626](2626-a-guests-reads-stopped-when-servers-returned.md) | A guest's reads stopped when servers returned while no manager ran |
-| [2627](2627-a-guest-that-took-over-beside-a-reader-reads-nothing.md) | A guest that took over beside a reader reads nothing beside 2f dead servers |
-| [2628](2628-a-new-epoch-of-grants-stops-a-guests-reads.md) | A new epoch of grants stops a guest's reads beside 2f dead servers |
-| [2629](2629-a-reader-stops-a-guests-reads-beside-two-hung-disks.md) | A reader stops a guest's reads beside two hung disks |
-| [2630](2630-old-answers-passed-for-a-quorum.md) | Old answers passed for a quorum |
-| [2631](2631-import-diff-failed-beside-two-paused-servers.md) | `import-diff` failed beside two paused servers |
-| [2632](2632-a-rollback-after-an-export-leaves-a-volume-unreadable.md) | A rollback after an export beside 2f dead servers leaves the volume unreadable |
-| [2706](2706-a-disk-that-was-rebuilt-still-counted-as-blank.md) | A disk that was rebuilt still counted as blank |
-| [2687](2687-an-import-leaves-its-volume-attached.md) | An import succeeds, and leaves its volume attached |
-| [2688](2688-rebuilt-disks-still-count-as-blank.md) | Rebuilt disks still count as blank after `--wait-ok` |
-| [2670](2670-a-salvage-succeeds-for-a-deleted-namesake.md) | A salvage succeeds for a deleted namesake |
-| [2671](2671-a-failed-renaming-takes-effect-after-a-rollback-and-a-restore.md) | A failed renaming takes effect after a rollback and a restore |
-| [2672](2672-a-deleted-image-cannot-be-salvaged-by-its-name-after-a-restore.md) | A deleted image cannot be salvaged by its name after a restore |
-| [2673](2673-a-failed-detach-stops-a-guest-in-a-later-restore.md) | A failed detach stops a guest in a later restore |
-| [2706](2706-a-grown-volume-gets-enospc-beside-empty-servers.md) | A grown volume gets ENOSPC beside empty servers |
-| [2707](2707-large-reads-of-overlapping-entries-take-a-gateway-past-its-memory.md) | Large reads of overlapping entries take a gateway past its memory |
 | [2880](2880-an-expected-failure-held-by-chance.md) | An expected failure held by chance |
-| [2800](2800-torture-took-any-new-log-for-a-detach.md) | Torture took any new log for a detach in force |
-| [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md) | A write of a block lands beneath one of its sectors |
-| [2820](2820-back-ups-restores-and-migrations-left-no-audit-line.md) | Back-ups, restores and migrations left no audit line |
-| [2821](2821-a-killed-import-leaves-half-an-image-in-an-existing-volume.md) | A killed import leaves half an image in an existing volume |
-| [2841](2841-a-killed-sharers-write-outlived-its-rate-limit.md) | A killed sharer's write waited for its rate limit, and undid a survivor's |
-| [2842](2842-a-dead-sharers-20-s-did-not-run-in-its-rate-limit.md) | A dead sharer's 20 s did not run while its writes waited for the rate limit |
-| [2843](2843-a-look-during-a-short-wait-gave-a-sharer-eio.md) | A look at a sharer's URI during a short wait gave its guest EIO |
-| [2844](2844-a-powered-off-sharers-write-landed-after-a-short-wait.md) | A powered-off sharer's write landed when a short wait ended |
-| [2847](2847-a-dead-sharers-long-write-went-on-behind-a-proxy.md) | A dead sharer's long write went on behind a proxy |
-| [2845](2845-a-long-write-gives-a-tcp-sharer-eio.md) | A long write gives a TCP sharer EIO |
-| [2846](2846-a-clean-restart-gave-eio-to-throttled-writes.md) | A clean restart gave EIO to a sharer's writes that waited for the rate limit |
-| [2874](2874-an-entry-that-is-sent-on-undoes-a-survivors-write.md) | The entry of a sharer that died unseen undoes a survivor's write |
-| [2890](2890-a-busy-guest-starves-a-large-read.md) | A busy guest starves a large read |
-| [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |
-| [2848](2848-a-dead-sharers-write-waited-behind-its-old-connection.md) | A dead sharer's write waited behind its old connection |
-| [2801](2801-a-writer-that-only-read-opened-its-volume-too-soon.md) | A writer that only read opened its volume too soon, or never |
-| [2822](2822-a-name-was-confirmed-for-a-deleted-namesake.md) | A name was confirmed for a deleted namesake |
-| [2823](2823-an-old-volume-that-stalls-holds-up-the-upgrade.md) | An old volume that stalls holds up the upgrade |
-| [2824](2824-a-restore-just-after-a-change-of-key-takes-the-guests-disks.md) | A restore just after a change of key takes the guests' disks |
-| [2802](2802-a-reader-stops-a-guest-that-is-cut-off-from-two-servers.md) | A reader stops the reads of a guest that is cut off from two servers |
-| [2803](2803-a-pack-beside-dead-servers-leaves-an-old-write-thin.md) | A guest cannot read an old write once the two dead servers have changed twice |
-| [2804](2804-reads-hang-if-2f-servers-die-as-a-close-ends.md) | Reads hang if the last of 2f servers dies as a close ends |
-| [2849](2849-old-input-counted-as-a-sign-of-life.md) | Old input counted as a sign of life |
-| [2805](2805-a-paused-manager-let-a-writer-open.md) | A paused manager let a writer leave a volume unreadable |
-| [2806](2806-a-guest-that-started-beside-2f-dead-never-writes.md) | A guest that started beside 2f dead servers never writes, though both are replaced |
-| [2807](2807-a-guests-reads-stop-while-the-manager-misses-two-servers.md) | A guest's reads stop when its reader leaves while the manager is cut off from two servers |
 | [2881](2881-a-failed-limit-that-was-taken-back-returned-in-a-restore.md) | A failed limit that was taken back returned in a restore |
 | [2882](2882-a-rollback-just-after-2f-servers-hang-leaves-its-volume-unreadable.md) | A rollback just after 2f servers hang leaves its volume unreadable |
 | [2883](2883-a-grown-volume-gets-enospc-beside-empty-servers-after-a-restart.md) | A grown volume gets ENOSPC beside empty servers after a restart |
-| [2850](2850-a-restarted-guest-got-eio-where-it-had-read.md) | A restarted guest got EIO where it had just read |
-| [2851](2851-a-suspended-entry-in-a-cut-link-undid-a-survivors-write.md) | A suspended entry in a cut link undid a survivor's write |
-| [2852](2852-a-rate-limit-gives-a-tcp-sharer-eio.md) | A rate limit gives a TCP sharer EIO |
 | [2884](2884-a-back-up-of-a-stopped-guest-ends-its-refusal.md) | A back-up of a stopped guest ends its refusal |
 | [2885](2885-what-the-fixes-have-cost.md) | What the fixes have cost |
-| [2900](2900-the-promises-after-the-last-fix.md) | The promises after the last fix |
 | [2886](2886-sharers-wait-for-a-manager-that-dies-during-a-close.md) | Sharers wait for a manager that dies during a close |
+| [2890](2890-a-busy-guest-starves-a-large-read.md) | A busy guest starves a large read |
+| [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |
+| [2900](2900-the-promises-after-the-last-fix.md) | The promises after the last fix |
+| [3000](3000-the-mode-follows-the-attachment.md) | The mode follows the attachment |
+| [3060](3060-a-difference-carries-its-checksum-and-origin.md) | A difference carries its checksum and its origin |
+| [3061](3061-an-import-marks-its-volume-with-a-snapshot.md) | An import marks its volume with a snapshot |
+| [3080](3080-the-simulator-runs-the-real-manager.md) | The simulator runs the real manager |
+| [3081](3081-a-restored-managers-old-group-loses-writes.md) | A restored manager's old record of a group loses writes |
+| [3100](3100-volumes-are-encrypted-where-bytes-meet-servers.md) | Volumes are encrypted where their bytes meet the servers |
+| [3101](3101-a-record-keeps-the-bytes-it-was-signed-with.md) | A record keeps the bytes that it was signed with |
+| [3102](3102-when-a-host-gets-a-key.md) | When a host gets a key |
+| [3140](3140-a-panic-fails-its-case.md) | A panic fails its case, and CI skips nothing |
+| [3141](3141-a-disk-for-each-case.md) | A disk for each case, and why not yet cores |
+| [3142](3142-races-became-stories.md) | Expected failures that passed either way became stories |
+| [3161](3161-where-a-fleets-time-goes.md) | Where a fleet's time goes |

@@ -8,12 +8,13 @@ the volume open, and the writes have reached half of the servers.
   takeover  Before the gateway goes on, the volume is taken over and written. The old guest's writes must not land.
   unheard   The same, and the manager then dies. The old guest must still be hung up on.
   twin      The takeover is by a second process with the gateway's key, which the steward then fences in turn. So the manager
-            tells the first process that its attachment has no holder, just as if nobody else had held it. The second must
-            keep the attachment all the same. Once it has stopped, the first must serve it again.
+            tells the first process that its attachment has no holder, just as if nobody else had held it. The first takes the
+            attachment back, and must not repeat its old guest's writes. The second must write no more when it goes on.
 """
 
 import itertools
 import select
+from contextlib import suppress
 
 from rig import *
 
@@ -32,8 +33,9 @@ def have_steward_fence(c, name, servers):
 
 with Cluster(gateways=3, tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
+    # The reader waits for the holder only if the log has a write.
+    assert Nbd(uri).write(0, bytes(8192)) == 0
     if is_sent := "sent" in sys.argv:
-        assert Nbd(uri).write(0, bytes(8192)) == 0
         c.pause(*(servers := ["s0", "s1", "s2"]))
     else:
         servers = c.restart_without_quorum("g0")
@@ -79,12 +81,11 @@ with Cluster(gateways=3, tcp=True, direct=True) as c:
         assert not is_served or " is closed" not in c.log("g0"), "the log calls a volume closed that is served"
         verdict(not is_served, "the guest has lost its disk, though its attachment never ended")
     if mode == "twin":
-        time.sleep(2)  # in which the first process could wrongly take the attachment back
-        c.resume("g1")
-        assert Nbd(twins_uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the second process's"
-        c.wait(lambda: c.metric(1, "closes_total"))  # only a holder's end shows in the record
-        c.p["g1"].terminate()
         c.wait(lambda: openings(c, "g0") == 3 - is_sent)
+        assert Nbd(uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the second process's"
+        c.resume("g1")
+        with suppress(ConnectionError, EOFError):
+            assert Nbd(twins_uri).write(0, b"L" * 4096), "both processes write"
     time.sleep(1)
     assert Nbd(uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the next holder's"
     verdict(replies, "a write was repeated after another holder's")

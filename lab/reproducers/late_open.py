@@ -89,11 +89,11 @@ with Cluster(gateways=2) as c:
     else:
         petitions.clear()
         servers = c.restart_without_quorum("g0")
-        # A gateway that is paused between its claim and its request to open wakes up as a sharer, and opens nothing.
+        # A gateway that is paused between its claim and its request to open has not opened the volume.
         c.wait(lambda: len(petitions) >= 2)
         c.pause("g0")
         c.resume(*servers)
-        c.attach(NAME, 1, "--mode", "read-only", "--wait", 90)
+        Nbd(c.attach(NAME, 1, "--mode", "read-only"), timeout=90).read(0, 4096)
         assert "the steward deposes a holder" in c.log("manager")
         say("the steward has fenced the paused holder, for a reader")
         armed.set()

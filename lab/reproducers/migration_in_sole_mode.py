@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A QEMU migrates to a standby. The incoming QEMU reads its disk at once, which must not slow the guest until it has moved.
+"""A QEMU migrates to a standby. The incoming QEMU reads its disk at once, which must not make the guest pause or share its log.
 
 The guest only halts, and its QEMU's monitor does its writes. None may be lost at the switchover.
 """
@@ -41,16 +41,15 @@ with Cluster(gateways=2) as c:
     source, offsets = Qemu(c, "source", c.volume("guest", "64M")), itertools.count(512, 512)
     uri, channel = c.attach("guest", 1, "--standby"), f"unix:{c.d}/migration"
     destination = Qemu(c, "destination", uri, "-incoming", channel)
-    c.wait(lambda: count(c, "shared_logs") > 0)
+    c.wait(lambda: destination.ask("query-status")["status"] == "inmigrate")
 
-    def writes_alone() -> bool:
-        source.write(next(offsets), 1)
-        return count(c, "entries") > 0
+    def has_written_alone() -> bool:
+        source.write(offset := next(offsets), 1)
+        assert Nbd(uri).read(offset, 512) == b"\1" * 512, "the standby has missed a write"
+        return count(c, "entries") > 20
 
-    c.wait(writes_alone)
-    shared_entries = count(c, "shared_entries")
-    c.wait(lambda: writes_alone() and count(c, "entries") > 20)
-    was_slowed = count(c, "shared_entries") > shared_entries
+    c.wait(has_written_alone)
+    was_slowed = count(c, "shared_logs") > 0 or count(c, "openings") > 1
 
     source.ask("migrate", {"uri": channel})
     c.wait(lambda: destination.ask("query-status")["running"])
@@ -61,4 +60,4 @@ with Cluster(gateways=2) as c:
     end = next(offsets)
     assert Nbd(uri).read(0, end) == b"\2" * 512 + b"\1" * (end - 512), "a write was lost"
     assert [it["node"] for it in json.loads(c.sh("volume", "show", "guest", "--json"))["attachments"]] == ["g1"]
-    verdict(was_slowed, "the guest wrote as a sharer while the incoming QEMU waited")
+    verdict(was_slowed, "the guest lost its log while the incoming QEMU waited")

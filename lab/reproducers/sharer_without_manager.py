@@ -33,8 +33,6 @@ with ThreadPoolExecutor() as pool, Cluster(gateways=2) as cluster:
     if [call.result() for call in calls] != [OLD, 0]:
         verdict(True, "the remaining sharer has got an error or a wrong answer")
 
-    # Its return to sole mode is another close.
-    cluster.wait(lambda: cluster.metric(0, "closes_total"))
     cluster.kill("manager")
     is_served = writer.write(0, NEW) == 0 and reader.read(0, 8192) == NEW + WAITING
     verdict(not is_served, "the remaining sharer fails without a manager")

@@ -24,7 +24,7 @@ pub(crate) enum Message {
     /// It is to be released.
     Close,
     /// The outcome of one of the holder's petitions, or else of the network's own refresh.
-    Verdict(Option<PetitionId>, Result<Credentials, Declined>),
+    Verdict(Option<PetitionId>, Box<Result<Credentials, Declined>>),
 }
 
 /// A network's address. The numbers of attachments and of their petitions bound its queue.

@@ -384,7 +384,7 @@ impl Network {
         let (volume, now) = (attachment.subject(), self.context().now());
         match (message, self.held(&attachment)) {
             (Message::Open, _) => self.open(attachment),
-            (Message::Verdict(id, verdict), _) => self.handle_verdict(&attachment, id, verdict),
+            (Message::Verdict(id, verdict), _) => self.handle_verdict(&attachment, id, *verdict),
             (_, None) => return,
             (Message::Changed, Some(held)) => match attachment.ended() {
                 Some(error) => return self.remove(volume, error),
@@ -591,7 +591,7 @@ fn send_petition(
             tracing::debug!(volume = attachment.name(), %error, "a petition has failed");
             error.declined()
         });
-        attachment.post(Message::Verdict(id, verdict));
+        attachment.post(Message::Verdict(id, verdict.into()));
     });
 }
 
@@ -605,6 +605,7 @@ fn send_takeover(uplink: &Uplink, attachment: &Attachment) {
                 tracing::debug!(volume = attachment.name(), %error, "a takeover has failed")
             }
         }
-        attachment.post(Message::Verdict(None, verdict.map_err(|it| it.declined())));
+        let verdict = verdict.map_err(|it| it.declined());
+        attachment.post(Message::Verdict(None, verdict.into()));
     });
 }

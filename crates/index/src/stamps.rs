@@ -47,7 +47,7 @@ pub(crate) fn extent((sectors, stamp): (Range<u64>, Stamp)) -> Extent {
 
 /// See [`Index::is_stamped`](crate::Index::is_stamped).
 pub(crate) async fn reach(tree: &Rc<Tree>, sectors: Range<u64>, least: Stamp) -> Option<bool> {
-    if least.log < tree.view().stamped_since && !mutant!(trusts_lost_stamps) {
+    if least.log < tree.view().stamped_since {
         return None;
     }
     let addresses = BASE + sectors.start..BASE + sectors.end;

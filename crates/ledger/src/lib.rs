@@ -7,6 +7,7 @@
 //! This crate knows nothing of names, rights, placement or databases, so the simulator runs it as it is.
 
 mod admission;
+mod barriers;
 mod clones;
 mod introduction;
 pub mod next;
@@ -15,6 +16,7 @@ mod replacement;
 mod sharing;
 
 pub use admission::Standing;
+pub use barriers::BarrierBook;
 pub use introduction::introduce;
 pub use proposals::{Relearned, propose, relearn};
 pub use replacement::{

@@ -11,7 +11,7 @@ pub use crate::clones::{
     ancestors_of, clone_of, leave_remnant, may_be_reset, roll_back, set_flattening,
 };
 use crate::sharing::begin_shared_log;
-pub use crate::sharing::{claim, grant, may_open, revoke, revoke_among, share, share_with_readers};
+pub use crate::sharing::{claim, grant, revoke, revoke_among, share, share_with_readers};
 
 /// Where a new log would go.
 #[derive(Default)]
@@ -107,7 +107,7 @@ fn is_stewards(volume: &Volume) -> bool {
 }
 
 /// Gives the next generation to `user`, if the present one is `after`. The caller has checked that the
-/// user is the steward, or a writer that [may open](may_open) the volume.
+/// user is the steward, or the volume's exclusive writer.
 /// `steward` is the manager's key.
 pub fn open(
     volume: &Volume,
@@ -286,7 +286,7 @@ pub fn commit(
         }
     }
 
-    // The others may have left while the commit was on its way.
+    // The sharers may have left while the commit was on its way.
     let afterwards = match commit.afterwards {
         Afterwards::Share(_) if present.demands.mode == Mode::Sole => Afterwards::Release,
         afterwards => afterwards,

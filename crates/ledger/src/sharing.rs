@@ -1,7 +1,7 @@
 //! The changes to a record that only shared mode needs.
 //!
-//! A volume enters shared mode by [`share`] if it is idle, and otherwise by a commit with
-//! [`Afterwards::Share`](stonework_map::Afterwards::Share): its holder's, or the steward's after a close.
+//! A volume enters shared mode by [`share`] if it is idle, and otherwise by the steward's commit with
+//! [`Afterwards::Share`](stonework_map::Afterwards::Share).
 //! It leaves shared mode only by a close.
 
 use stonework_map::{
@@ -22,7 +22,7 @@ pub fn share(volume: &Volume, mode: Mode, plan: impl FnOnce() -> LogPlan) -> Opt
 }
 
 /// Takes the volume from a user that cannot commit, and gives it to its readers, if the last commit has all its
-/// writes. The volume has no writer, or one that only reads until it could close a log.
+/// writes. Its writers, if it has any, only read until the log could be closed.
 ///
 /// A shared log without room is opened again, and not replaced. Its fence may not have reached a quorum, so a
 /// reader could go on in it after the next log has had writes.
@@ -42,12 +42,6 @@ pub fn share_with_readers(volume: &Volume, plan: impl FnOnce() -> LogPlan) -> Op
         return None;
     }
     (!volume.is_deleted).then_some(next)
-}
-
-/// Whether a writer may open the volume. Its close of a shared log would discard the stamps, from which the
-/// other writers learn what has become of their entries.
-pub fn may_open(volume: &Volume, mode: Mode) -> bool {
-    mode != Mode::Shared || volume.log.sharing.is_none()
 }
 
 /// The grant of an attachment that has not ended. It stays the same for a whole epoch, so the manager
@@ -120,7 +114,7 @@ pub(crate) fn begin_shared_log(next: &mut Volume, mode: Mode, plan: LogPlan, roo
     begin_generation_afresh(next);
 
     // Others may write from now on, so a deposed holder must not repeat its writes.
-    if mode != Mode::Watched && !mutant!(keeps_last_writer) {
+    if mode == Mode::Shared && !mutant!(keeps_last_writer) {
         next.last_writer = Incarnation(0);
     }
 }

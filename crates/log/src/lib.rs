@@ -3,17 +3,18 @@
 //! A log lives on t = 6f servers, and its entries are coded k+3f with k = 3f. A quorum is q = t − f, so
 //! two quorums share k correct members, which is enough to decode. The holder [`append`]s, and covers
 //! each read with a [`FenceCheck`]. Nobody reads the log until it is fenced, and a closer [`recover`]s it.
+//! A reader beside the holder can only [confirm](confirm_current) that the log is empty.
 //! A [`SharedLog`] has no holder, and all its clients write and read it.
 //!
 //! What a payload means is the caller's business. No call here fails: one that cannot succeed, because
 //! the log is fenced or its members are away, waits until the caller drops it.
 
 mod append;
+mod current;
 mod decide;
 mod fence_check;
 mod findings;
 mod lookout;
-mod own_entries;
 mod recover;
 pub mod replica;
 mod shared;
@@ -21,6 +22,7 @@ mod shared_read;
 mod tops;
 
 pub use append::{Entry, append, charge};
+pub use current::confirm_current;
 pub use fence_check::FenceCheck;
 pub use findings::Reading;
 pub use lookout::Lookout;

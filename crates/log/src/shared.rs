@@ -6,7 +6,7 @@
 //! Each member's acknowledgement has a tag for every other member. The writer passes those on, so that
 //! the members learn which entries a quorum has, and drop the older ones by themselves.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,12 +18,11 @@ use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
 use stonework_task::{Lane, Round, Session, Signal, Time, Window};
 use stonework_wire::{
-    Ask, Author, Body, EntryHeader, EntryKind, EntryName, Named, Priority, Refusal, Replica, Reply,
+    Ask, Author, Body, EntryHeader, EntryKind, EntryName, Priority, Refusal, Replica, Reply,
     Sectors, Tag,
 };
 
 use crate::decide::Counted;
-use crate::own_entries::OwnEntries;
 use crate::replica::{self, shared_charge};
 
 /// Tags wait this long for the acknowledgements beyond a quorum, and then as long again for the tags of
@@ -48,9 +47,8 @@ pub(crate) struct State {
     pub session: Session,
     /// A record in which the log is open.
     pub volume: Verified<Volume>,
-    /// Where reads take room for their answers. Those of a lone writer's own entries go on while the others stall.
+    /// Where reads take room for their answers.
     pub reads: Rc<Lane>,
-    pub own_reads: Rc<Lane>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
     /// The latest attachment that is known: the client's own, or one of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
@@ -59,10 +57,6 @@ pub(crate) struct State {
     pub is_doubted: Cell<bool>,
     /// Since when a request has needed the log to be closed, and no manager has answered.
     pub close_needed_at: Cell<Option<Time>>,
-    /// Is set if this client is the log's only writer.
-    pub own_entries: OnceCell<Rc<OwnEntries>>,
-    /// Whether a read has had to do without a quorum since the last acknowledgement.
-    pub lacks_quorum: Cell<bool>,
     changed: Signal,
 }
 
@@ -84,14 +78,11 @@ impl SharedLog {
             session: session.clone(),
             volume: session.volume(),
             reads: answers.lane(),
-            own_reads: answers.lane(),
             unsent_tags: RefCell::default(),
             latest_author: Cell::new(own.unwrap_or_default()),
             doubted_logs: Cell::new(0),
             is_doubted: Cell::new(false),
             close_needed_at: Cell::new(None),
-            own_entries: OnceCell::new(),
-            lacks_quorum: Cell::new(false),
             changed: Signal::default(),
         }))
     }
@@ -143,15 +134,6 @@ impl SharedLog {
         if last.0.is_doubted.get() {
             (self.0.doubted_logs).set(last.0.doubted_logs.get().saturating_add(1));
         }
-    }
-
-    /// Notes that nobody else has written to the log, or will. `last` is the client's use of a log before this one.
-    pub fn write_alone(&self, last: Option<&Self>) {
-        let own = match last.filter(|it| it.volume().log.id == self.volume().log.id) {
-            Some(same) => same.0.own_entries.get().cloned(),
-            None => Some(Rc::default()),
-        };
-        own.inspect(|it| _ = self.0.own_entries.set(Rc::clone(it)));
     }
 
     /// Ends once a request needs the log to be closed.
@@ -239,12 +221,7 @@ impl SharedLog {
         };
         let own = |position: Position| (vec![position], fragments[usize::from(position)].clone());
         let needed = self.code().quorum() - usize::from(mutant!(few_shared_acks));
-        let name = header.name(&replica.seal);
-        let (named, own_entries) = (Named { name, sectors }, self.0.own_entries.get());
-        own_entries.inspect(|it| it.note_sending(named));
         self.store(replica, own, false, needed).await;
-        own_entries.inspect(|it| it.note_acknowledgement(named));
-        self.0.lacks_quorum.set(false);
     }
 
     /// Stores an entry that a read has found, so that no later read can miss it. A member whose hash in

@@ -19,11 +19,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
 use stonework_map::{AttachmentId, LogCode, Misbehaviour, Position, ServerId, Volume};
 use stonework_mutant::mutant;
-use stonework_task::{Room, first};
+use stonework_task::Room;
 use stonework_wire::{Ask, Author, EntryKind, Named, Replica, Reply};
 
 use crate::decide::{Asker, Counted, Inquiry, Overtaken, Poll, Tally};
@@ -34,9 +33,6 @@ use crate::{Lookout, Reading, SharedLog, replica};
 /// attempt, so that a liar cannot keep a reader from hearing slow members.
 const FIRST_PATIENCE: Duration = Duration::from_millis(5);
 const LAST_PATIENCE: Duration = Duration::from_secs(60);
-
-/// How long a log's only writer waits for a quorum before it [reads without one](crate::own_entries).
-const MAX_WAIT_FOR_QUORUM: Duration = Duration::from_millis(500);
 
 /// How long an entry may be in doubt before its reader has the log closed.
 const MAX_DOUBT: Duration = Duration::from_secs(1);
@@ -62,28 +58,6 @@ impl SharedLog {
 
     /// Reads sectors, of which there is at least one. With a `lookout` the read is wary.
     pub async fn read(
-        &self,
-        sectors: Range<u64>,
-        wants_data: bool,
-        lookout: Option<&Lookout>,
-    ) -> Reading {
-        let by_quorum = self.read_by_quorum(sectors.clone(), wants_data, lookout);
-        let Some(own) = self.0.own_entries.get() else {
-            return by_quorum.await;
-        };
-        let alone = async {
-            if !self.0.lacks_quorum.get() {
-                self.0.session.context().sleep(MAX_WAIT_FOR_QUORUM).await;
-            }
-            let reading = Box::pin(self.read_own(own, sectors, wants_data)).await;
-            self.0.lacks_quorum.set(true);
-            reading
-        };
-        let by_quorum = by_quorum.inspect(|_| self.0.lacks_quorum.set(false));
-        first(by_quorum, alone).await
-    }
-
-    async fn read_by_quorum(
         &self,
         sectors: Range<u64>,
         wants_data: bool,

@@ -236,8 +236,7 @@ impl Quotas {
             self.raise(registry, &mut granted, borrowed_parts, purpose);
         }
         let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
-        // No sharer can read while a close waits, or a holder that is to share. That holder would be
-        // deposed meanwhile, and its writes would fail.
+        // No sharer can read while a close waits.
         let may_wait = next.is_shared() || !is_sharing && registry.mode(next.id) == Mode::Sole;
         if self.reclaim(registry, &short, Some(next.id))
             && granted.shares == next.shares

@@ -33,8 +33,8 @@ use std::time::{Duration, Instant};
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
 use stonework_map::{
-    Afterwards, Commit, Generation, GoodSignatures, Grants, LogId, LostMembers, Mode, Petition,
-    PinId, PublicKey, User, Volume, VolumeId,
+    Access, Afterwards, Commit, Generation, GoodSignatures, Grants, LogId, LostMembers, Mode,
+    Petition, PinId, PublicKey, User, Volume, VolumeId,
 };
 use stonework_mutant::mutant;
 use stonework_task::PetitionId;
@@ -793,16 +793,15 @@ impl Parts<'_> {
             return Outcome::Nothing;
         }
         let mode = self.registry.mode(id);
-        let may_open = ticket.attachment.is_none_or(|it| {
-            self.registry.attachments[&it].access.may_write() && next::may_open(&volume, mode)
-        });
+        // A sharer's close would discard the stamps, from which the others learn what has become of their entries.
+        let may_open = (ticket.attachment)
+            .is_none_or(|it| self.registry.attachments[&it].access == Access::Exclusive);
+        let is_held = || volume.user.is_some() && self.registry.holder(id).is_some();
         let is_sharer = volume.is_shared()
             && (ticket.attachment)
                 .is_some_and(|it| self.registry.attachments[&it].access.may_write());
         match ticket.petition {
-            Petition::Share
-                if !mode.has_shared_writes() && !self.placer().can_be_closed(&volume) =>
-            {
+            Petition::Share if !is_held() && !self.placer().can_be_closed(&volume) => {
                 next::share_with_readers(&volume, || self.placer().idle_plan(&volume)).into()
             }
             Petition::Share if mode != Mode::Sole => {
@@ -817,7 +816,7 @@ impl Parts<'_> {
             | Petition::Share
             | Petition::Retire(_)
             | Petition::Claim { .. }
-            | Petition::Rest => Outcome::Nothing,
+            | Petition::Barrier => Outcome::Nothing,
             Petition::Open { .. } if !may_open => Outcome::Nothing,
             Petition::Open { incarnation, after } => self.open(
                 &volume,
@@ -884,7 +883,7 @@ impl Parts<'_> {
     fn commit(&mut self, volume: &Volume, ticket: &Ticket, commit: &Commit) -> Option<Volume> {
         let plan = || match commit.afterwards {
             Afterwards::Release => self.placer().idle_plan(volume),
-            Afterwards::Share(_) if !self.registry.stewards_mode(volume.id).has_shared_writes() => {
+            Afterwards::Share(_) if self.registry.mode(volume.id) != Mode::Shared => {
                 self.placer().idle_plan(volume)
             }
             _ => self.placer().successor(volume),
@@ -892,6 +891,7 @@ impl Parts<'_> {
         let present = self.registry.credentials(volume.id);
         let mut next = next::commit(&present, &ticket.key, commit, &ticket.votes, plan)?;
         self.registry.name_snapshots(&mut next);
+        self.registry.note_commit(volume.id, commit);
         self.quotas
             .handle_commit(self.registry, self.liveness, &next);
         if next.log.id != volume.log.id {

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::{AttachmentId, Role};
-use stonework_map::{Epoch, Generation, GroupId, Mode, PinId, Volume, VolumeId};
+use stonework_map::{Barrier, Epoch, Generation, GroupId, Mode, PinId, Volume, VolumeId};
 use stonework_mutant::mutant;
 
 use crate::liveness::Liveness;
@@ -48,7 +48,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// How long a node that is out of touch gets to meet a demand, and any node to open a fenced volume.
 const SILENT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// How long a holder that is in touch gets while others wait: for its volume to be shared, or for space.
+/// How long a holder that is in touch gets while others wait: readers for its commit, or volumes for space.
 const URGENT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long a snapshot waits for a holder's commit, if the holder is in touch and if it is not.
@@ -89,7 +89,8 @@ enum Reason {
 /// What a holder may still owe after it has got a new log.
 #[derive(Clone, Copy)]
 enum Debt {
-    Sharing,
+    /// A commit that names this barrier.
+    Barrier(Barrier),
     /// A commit that names a later epoch of the group than this.
     Epoch(GroupId, Epoch),
 }
@@ -97,21 +98,22 @@ enum Debt {
 impl Debt {
     fn first(registry: &Registry, volume: &Volume) -> Option<Self> {
         let epochs = (volume.shares.iter()).map(|it| Self::Epoch(it.group, it.epoch));
-        let mut debts = [Self::Sharing].into_iter().chain(epochs);
+        let barrier = registry.awaited_barrier(volume.id).map(Self::Barrier);
+        let mut debts = barrier.into_iter().chain(epochs);
         debts.find(|it| it.is_owed(registry, volume))
     }
 
     fn is_owed(self, registry: &Registry, volume: &Volume) -> bool {
         !self.is_paid_by(volume)
             && match self {
-                Self::Sharing => registry.mode(volume.id) != Mode::Sole,
+                Self::Barrier(barrier) => registry.awaited_barrier(volume.id) == Some(barrier),
                 Self::Epoch(group, epoch) => epoch < registry.group(group).epoch,
             }
     }
 
     fn is_paid_by(self, volume: &Volume) -> bool {
         match self {
-            Self::Sharing => volume.log.sharing.is_some(),
+            Self::Barrier(_) => false,
             Self::Epoch(group, epoch) => volume.share(group).is_none_or(|it| it.epoch > epoch),
         }
     }
@@ -568,14 +570,15 @@ impl Upkeep {
             return;
         }
 
-        let is_sole = registry.stewards_mode(id) == Mode::Sole;
+        let is_sole = registry.mode(id) == Mode::Sole;
         let entry = &registry.volumes[&id];
         let is_outdated = entry.is_retiring()
             || should_flatten
             || registry.has_old_epoch(volume)
             || volume.is_overcounted()
             || entry.demanded_pins().next().is_some() && volume.log.quota_bytes > 0;
-        if volume.is_shared() && !is_sole && !is_outdated {
+        // An exclusive writer reads the log that readers have left, until it can close that itself.
+        if volume.is_shared() && (!is_sole || registry.holder(id).is_some()) && !is_outdated {
             return;
         }
 
@@ -583,7 +586,8 @@ impl Upkeep {
         let is_abandoned = volume.is_idle()
             || volume.is_used_by(&steward)
             || registry.holder(id).is_none()
-            || volume.user.is_none() && (volume.log.sharing.is_some() || !is_sole);
+            || volume.user.is_none() && volume.log.sharing.is_some()
+            || !is_sole;
         let is_due = is_abandoned || self.has_holder_failed(placer, watchers, id);
         if !is_due || !placer.can_be_closed(volume) || self.settling.len() >= MAX_CLOSES {
             return;
@@ -698,7 +702,7 @@ impl Upkeep {
         let is_absent = silence >= SILENT_PATIENCE || volume.user.is_none();
         let patience = if is_absent {
             SILENT_PATIENCE.min(grace)
-        } else if registry.mode(id) != Mode::Sole || placer.quotas.is_pressed(id) {
+        } else if registry.awaited_barrier(id).is_some() || placer.quotas.is_pressed(id) {
             watch.stretch() * URGENT_PATIENCE.min(grace)
         } else {
             grace.saturating_mul(watch.stretch())
@@ -747,13 +751,14 @@ fn owes_commit(registry: &Registry, id: VolumeId) -> bool {
         || volume.log.is_fenced
         || registry.has_old_epoch(volume)
         || volume.is_overcounted()
-        || registry.mode(id) != Mode::Sole
 }
 
 /// Whether a guest or an admin may be waiting for the volume's next record, or soon will.
 fn is_awaited(registry: &Registry, id: VolumeId) -> bool {
     let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
-    let needs_commit = || volume.user.is_none() || entry.is_exposed() || owes_commit(registry, id);
+    let is_wanted = || registry.mode(id) != Mode::Sole || registry.awaited_barrier(id).is_some();
+    let needs_commit =
+        || volume.user.is_none() || entry.is_exposed() || owes_commit(registry, id) || is_wanted();
     !volume.is_idle() && needs_commit()
         || volume.is_flattening()
         || volume.is_overcounted()

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BadRecord, Claim, Endpoint, Grant, Group, GroupId, Key, Keyring, LogId, Mode, PinId, PublicKey,
-    Signed, Verified, Volume, WrongKey,
+    BadRecord, Barriers, Claim, Endpoint, Grant, Group, GroupId, Key, Keyring, LogId, Mode, PinId,
+    PublicKey, Signed, Verified, Volume, WrongKey,
 };
 
 /// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
@@ -17,10 +17,14 @@ pub struct Demands {
     pub clean: bool,
     /// A commit that names these pins.
     pub pins: Vec<PinId>,
-    /// Any mode but the sole one calls for a commit that shares the volume.
+    /// The mode that follows from the volume's attachments.
     pub mode: Mode,
     /// Every process that has claimed the client's attachment before this must stop.
     pub claim: Claim,
+    /// A commit that names the barrier which is [demanded](Barriers::demanded).
+    pub barriers: Barriers,
+    /// A commit soon after the last write, since readers or a standby need a manager until there is one.
+    pub has_readers: bool,
 }
 
 /// [`Credentials`] as they come from the manager.

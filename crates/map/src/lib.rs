@@ -9,6 +9,7 @@
 //! node keeps the highest that it has seen.
 
 mod ancestry;
+mod barrier;
 mod catalog;
 mod certificate;
 mod credentials;
@@ -25,6 +26,7 @@ mod volume;
 mod volume_format;
 
 pub use ancestry::{Ancestor, Ancestry};
+pub use barrier::{Barrier, Barriers};
 pub use catalog::{CatalogChange, CatalogRoot, Line};
 pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};
 pub use credentials::{Credentials, Demands, SignedCredentials};

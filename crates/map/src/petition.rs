@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    CatalogRoot, Certificate, Epoch, GroupId, Incarnation, LogId, Mark, PinId, Pinned, SharedRoom,
-    Statement, VolumeId,
+    Barrier, CatalogRoot, Certificate, Epoch, GroupId, Incarnation, LogId, Mark, PinId, Pinned,
+    SharedRoom, Statement, VolumeId,
 };
 
 /// A request about one volume.
@@ -32,8 +32,7 @@ pub enum Petition {
         /// The sum at which cleaning would be cheap. It is granted only out of plenty.
         wished_parts: u64,
     },
-    /// The sender is in use, and needs a shared log. A standby sends this when it is read. It
-    /// shares an idle volume at once, and otherwise the holder must. A sender that the record names as its
+    /// The sender needs a shared log, which an idle volume gets at once. A sender that the record names as its
     /// user has given that opening up, so the steward should not wait for it.
     Share,
     /// Has the steward close this shared log, which lacks room, unless that has begun.
@@ -46,8 +45,9 @@ pub enum Petition {
         /// so that a late one cannot stop a later process.
         after: u64,
     },
-    /// The sender is a standby that is no longer read, so its holder may return to sole mode.
-    Rest,
+    /// The sender reads a held volume, and needs a commit that begins after this petition. The answer has its
+    /// [barrier](crate::Barriers::newest).
+    Barrier,
     /// Changes nothing. The sender reads this snapshot, and its node may have the volume open too.
     RefreshSnapshot(PinId),
 }
@@ -84,6 +84,8 @@ pub struct Commit {
     pub lost_entries: u64,
     /// No block below this one is inherited any more. See [`Ancestry`](crate::Ancestry).
     pub flattened_blocks: u64,
+    /// The barrier that was demanded when the sender took the mark.
+    pub barrier: Option<Barrier>,
 }
 
 impl Commit {
@@ -111,7 +113,7 @@ pub enum Afterwards {
     NewLog,
     /// The volume becomes idle. The user has stopped as it would for a new log.
     Release,
-    /// The volume gets a shared log, and has no user. The user has stopped as it would for a new log.
+    /// The volume gets a shared log, and has no user. Only the steward asks for this.
     Share(SharedRoom),
 }
 

@@ -10,26 +10,16 @@ use crate::{AttachmentId, Incarnation, PinId, PublicKey, Record, VolumeId};
 /// The least that a shared write changes, without touching its neighbours.
 pub const SECTOR_BYTES: usize = 512;
 
-/// The mode in which the manager wants a volume to be.
+/// The mode in which the manager wants a volume to be. It follows from the kinds of its attachments alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mode {
-    /// At most one attachment is in use, and it writes. A standby is in use only while it is being read.
+    /// It has an exclusive writer, or no writer and no reader. Readers and standbys follow its commits.
     #[default]
     Sole,
-    /// Shared, and no attachment may write, so the log needs no room.
+    /// It has readers and no writer, so its shared log needs no room.
     SharedReads,
-    /// Shared, and any number of attachments may write.
+    /// It has shared writers, if only one.
     Shared,
-    /// Shared between readers and one exclusive writer. No other writer can have had the volume, so that
-    /// one may open it again after it was deposed, as in sole mode.
-    Watched,
-}
-
-impl Mode {
-    /// Whether the log is shared, and needs room for entries.
-    pub fn has_shared_writes(self) -> bool {
-        matches!(self, Self::Shared | Self::Watched)
-    }
 }
 
 /// Which process uses a writer's or a standby's attachment.

@@ -233,6 +233,30 @@ impl Log {
         Ok(Answer::Now(Reply::Done))
     }
 
+    /// Tells a reader that the commit of this record has all that the member knows of. A member that does not speak
+    /// for the log may have forgotten an entry or a proposal. A yes need not wait for the disk, since all that the
+    /// member has acknowledged is in its memory.
+    pub fn confirm_current(
+        &self,
+        host: &Host,
+        call: &Call,
+        revision: u64,
+    ) -> Result<Answer, Refusal> {
+        let record = &*call.volume;
+        let is_newest = record.revision == revision || mutant!(current_ignores_records);
+        call.require(is_newest && record.log.sharing.is_none() && !record.is_deleted)?;
+        self.seat(host, record, mutant!(current_unseated))?;
+
+        let has_entries = self.used_bytes() > 0 && !mutant!(current_ignores_entries);
+        mutant!(current_ignores_notices => let has_entries = has_entries && self.data.used_bytes > 0);
+        let has_proposal =
+            host.records.proposal(self.volume).is_some() && !mutant!(current_ignores_proposals);
+        match has_entries || has_proposal {
+            true => Err(Refusal::Conflict),
+            false => Ok(Answer::Now(Reply::Done)),
+        }
+    }
+
     /// Answers a client of a shared log. `is_granted` is what to say if the caller has no grant.
     pub fn ask(
         &mut self,

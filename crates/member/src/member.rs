@@ -312,7 +312,13 @@ impl State {
         let has_shown = shown.is_some();
         let attachment = shown.and_then(|it| Some(it.grant.as_ref()?.claim().attachment));
         match request.body {
-            Body::Show => Ok(Answer::OnceDurable(Reply::Done)),
+            Body::Show => {
+                // The steward asks this before it deposes a holder, and a hung disk must not answer.
+                if call.is_managers() && call.volume.user.is_some() && !mutant!(shows_from_memory) {
+                    host.standing.save();
+                }
+                Ok(Answer::OnceDurable(Reply::Done))
+            }
             Body::Append {
                 header,
                 seal,
@@ -328,6 +334,10 @@ impl State {
             Body::Confirm { log: named } => {
                 self.with_log(id, |log| log.confirm(host, &call, named))
             }
+            Body::Current { revision } if host.grants.has(caller, id) => {
+                self.with_log(id, |log| log.confirm_current(host, &call, revision))
+            }
+            Body::Current { .. } => Err(call.turn_away(has_shown)),
             Body::List { log: named } => self.with_log(id, |log| log.list(host, &call, named)),
             Body::Fetch { log: named, entry } => {
                 self.with_log(id, |log| log.fetch(host, &call, named, entry))

@@ -49,7 +49,11 @@ pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
     const SMALL_BYTES: usize = 1 << 10;
 
     let caused = match body {
-        Body::Show | Body::Append { .. } | Body::Confirm { .. } | Body::Put { .. } => SMALL_BYTES,
+        Body::Show
+        | Body::Append { .. }
+        | Body::Confirm { .. }
+        | Body::Current { .. }
+        | Body::Put { .. } => SMALL_BYTES,
         // All the leaves between the first and the last are read.
         Body::Get { rows, .. } => {
             let (first, last) = (rows.iter().next(), rows.iter().last());

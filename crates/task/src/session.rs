@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 use stonework_map::{
-    Cipher, Credentials, Declined, Group, Keyring, Misbehaviour, Petition, ServerId, Signed,
-    Verified, Volume, VolumeId, WrongKey,
+    Cipher, Credentials, Declined, Demands, Group, Keyring, Misbehaviour, Petition, ServerId,
+    Signed, Verified, Volume, VolumeId, WrongKey,
 };
 use stonework_wire::{Priority, Shown};
 
@@ -110,12 +110,14 @@ impl Session {
     }
 
     /// Takes whatever is newer in credentials from the manager, which may have been overtaken on their way.
-    pub fn update(&self, answer: Credentials) {
+    pub fn update(&self, mut answer: Credentials) {
         let own = self.credentials();
         if answer.volume.revision < self.0.answered_revision.get() {
             return self.update_records(&answer);
         }
         self.0.answered_revision.set(answer.volume.revision);
+        // A holder that forgot a barrier would be deposed for it.
+        answer.demands.barriers = answer.demands.barriers.or_later(own.demands.barriers);
 
         let (volume, groups) = newest_records(&own, &answer);
         let is_latest = groups == answer.groups;
@@ -161,9 +163,15 @@ impl Session {
     /// Sends a petition once, and takes the credentials that come back. They were the newest at some
     /// time after this call.
     pub async fn petition(&self, petition: Petition) -> Result<(), Declined> {
+        self.consult(petition).await.map(drop)
+    }
+
+    /// Like [`Self::petition`], and gives the demands of that very answer.
+    pub async fn consult(&self, petition: Petition) -> Result<Demands, Declined> {
         let credentials = self.context().petition(self.volume().id, petition).await?;
+        let demands = credentials.demands.clone();
         self.update(credentials);
-        Ok(())
+        Ok(demands)
     }
 
     /// A round that has sent nothing yet.

@@ -53,7 +53,7 @@ impl Committer {
         Mark { generation, number }
     }
 
-    /// What follows the commit with which the user leaves the volume. A shared log has no room yet.
+    /// What follows the commit with which the steward leaves the volume. A shared log has no room yet.
     pub fn parting(&self) -> Afterwards {
         match self.session().credentials().demands.mode {
             Mode::Sole => Afterwards::Release,
@@ -62,7 +62,7 @@ impl Committer {
     }
 
     /// A commit that changes nothing yet, at the moment when it takes its number. It must not name an
-    /// epoch or a pin of which the user learns later, since it would lack the writes in between.
+    /// epoch, a pin or a barrier of which the user learns later, since it would lack the writes in between.
     pub fn draft(&self, number: u64, afterwards: Afterwards) -> Commit {
         let credentials = self.session().credentials();
         let groups = credentials.groups.iter();
@@ -76,6 +76,7 @@ impl Committer {
             afterwards,
             lost_entries: 0,
             flattened_blocks: 0,
+            barrier: credentials.demands.barriers.demanded(),
         }
     }
 
@@ -123,6 +124,7 @@ impl Committer {
                 commit.catalogs = join_all(votes).await;
 
                 before_petition(&mut commit.afterwards).await;
+                stonework_mutant::mutant!(names_late_barrier => commit.barrier = session.credentials().demands.barriers.demanded());
                 let petition = Petition::Commit(Box::new(commit.clone()));
                 self.manager.insist(petition).await;
                 backoff.pause().await;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use stonework_map::{BadRecord, Credentials, Misbehaviour, Mode, PublicKey};
+use stonework_map::{BadRecord, Credentials, Misbehaviour, Mode, PublicKey, Volume};
 use stonework_task::{Answer, Session};
 use stonework_wire::{Body, Priority, Reply, Shown};
 
@@ -52,14 +52,15 @@ fn merge(own: &Credentials, shown: Shown, manager: &PublicKey) -> Result<Credent
     let is_sharer = own.demands.mode != Mode::Sole || own.volume.log.sharing.is_some();
     if is_sharer && shown.volume.claim().revision > own.volume.revision {
         let volume = shown.volume.verify(manager)?;
-        let is_granted = own
-            .grant
-            .as_ref()
-            .is_some_and(|grant| volume.honours(grant));
-        let knows_groups = volume.shares.iter().all(|it| own.group(it.group).is_some());
-        if volume.is_shared() && is_granted && knows_groups {
+        if volume.is_shared() && may_read(own, &volume) {
             merged.volume = volume;
         }
     }
     Ok(merged)
+}
+
+/// Whether these credentials have all that it takes to read the volume by a later record.
+pub fn may_read(own: &Credentials, later: &Volume) -> bool {
+    let is_granted = (own.grant.as_ref()).is_some_and(|grant| later.honours(grant));
+    is_granted && later.shares.iter().all(|it| own.group(it.group).is_some())
 }

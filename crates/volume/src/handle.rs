@@ -1,8 +1,8 @@
-//! One attachment's use of a volume, in whichever mode the manager wants.
+//! One attachment's use of a volume, in the mode that its role calls for.
 //!
-//! A handle runs a [`Holder`] while its attachment is the only one in use, and is one of the sharers
-//! otherwise. Requests wait while it changes over. A holder first ends its requests, and shares the volume
-//! with its last commit. A sharer first finds out what became of its entries, and then opens the volume.
+//! An exclusive writer runs a [`Holder`], whoever else is attached. A shared writer runs a [`Sharer`], even alone.
+//! A reader or a standby goes by the record: it reads a shared log as the sharers do, and is otherwise a
+//! [`Follower`] of the commits. So no reader makes a guest pause, and no guest that writes changes its mode.
 //!
 //! A handle that may write begins with a [claim](stonework_map::Claim), which stops the attachment's earlier
 //! processes.
@@ -20,11 +20,12 @@ use futures::FutureExt;
 use futures::future::Either;
 use stonework_log::{Lookout, SharedLog};
 use stonework_map::{
-    AttachmentId, Credentials, Incarnation, Mode, NodeKey, Petition, PinId, SECTOR_BYTES,
+    AttachmentId, Credentials, Incarnation, NodeKey, Petition, PinId, SECTOR_BYTES,
 };
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
+use crate::follower::Follower;
 use crate::petitioner::Petitioner;
 use crate::sharing::{Change, Sharer};
 use crate::snapshot::Snapshot;
@@ -39,26 +40,22 @@ const LONG_SILENCE: Duration = Duration::from_secs(10);
 /// Longer than a running manager takes to miss a server.
 const MANAGERS_LAG: Duration = Duration::from_secs(6);
 
-const MAX_STANDBY_LULL: Duration = Duration::from_secs(60);
-
 /// What an attachment may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It reads and writes, alone or beside others.
-    Writer,
+    /// It is the only writer.
+    Holder,
+    /// It writes whole sectors, beside any number of others.
+    Sharer,
     /// It only reads.
     Reader,
-    /// It only reads, and leaves the volume's holder in sole mode while it does not.
+    /// It only reads, until it [takes over](Handle::take_over) as the holder.
     Standby,
     /// It only reads this snapshot, whoever has the volume.
     Snapshot(PinId),
 }
 
 /// A volume as a block device, for any attachment. Dropping it is like a crash.
-///
-/// While the volume is shared, writes and trims must be whole sectors. The writes that are in progress
-/// fail with [`Error::Fenced`] if other writers get the volume from a holder that has fallen silent, and
-/// the handle then goes on.
 pub struct Handle {
     state: Rc<State>,
     _life: Task<()>,
@@ -77,22 +74,22 @@ impl Handle {
         if let Role::Snapshot(id) = role {
             manager.snapshot = Some(id);
         }
+        let mode = match role {
+            Role::Holder | Role::Sharer | Role::Standby => Mode::Claiming,
+            Role::Reader => Mode::Waiting,
+            Role::Snapshot(id) => (Snapshot::open(&manager, resources, id))
+                .map_or(Mode::Waiting, |it| Mode::Snapshot(it.into())),
+        };
         let state = Rc::new(State {
             sharer: Sharer::new(&manager, resources, key.clone()),
-            snapshot: (manager.snapshot).and_then(|id| Snapshot::open(&manager, resources, id)),
+            follower: Follower::new(&manager, resources),
             resources: resources.clone(),
             manager,
             key,
             role: Cell::new(role),
+            mode: RefCell::new(mode),
+            life: Cell::new(Life::Serving),
             watchdog: Rc::default(),
-            holder: RefCell::new(None),
-            has_claimed: Cell::new(matches!(role, Role::Reader | Role::Snapshot(_))),
-            is_exclusive: Cell::new(false),
-            is_holding: Cell::new(false),
-            keeps_sharing: Cell::new(false),
-            only_reads: Cell::new(false),
-            is_releasing: Cell::new(false),
-            outcome: Cell::new(None),
             ended: Signal::default(),
             counters: Cell::default(),
         });
@@ -102,28 +99,24 @@ impl Handle {
         }
     }
 
-    /// Tells a handle that has just been started that no other attachment may write while its own may. It then
-    /// goes on reading beside 2f dead servers even if it has readers.
-    pub fn set_exclusive(&self) {
-        self.state.is_exclusive.set(true);
-    }
-
     /// Ends once this is its attachment's one process, so that the next one will stop it. Until then it
     /// would stop that one instead, and make the writes that it has in hand on top of that one's.
     pub async fn claimed(&self) {
         let state = &self.state;
-        state.changed().until(|| state.has_claimed.get()).await;
+        let has_claimed = || !matches!(*state.mode.borrow(), Mode::Claiming);
+        state.changed().until(has_claimed).await;
     }
 
     /// Ends once requests need no manager, or with the reason why they never will. A standby and a
-    /// snapshot are ready at once. Without quorums of the servers, only reads are.
+    /// snapshot are ready at once, and so is a reader of a held volume. Without quorums of the servers, only reads are.
     pub fn ready(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         self.state.spawn(async |state| {
-            if matches!(state.role.get(), Role::Writer | Role::Reader)
-                && let Way::Shared(log) = state.way().await
-                && state.role.get() == Role::Writer
-                && !state.only_reads.get()
-                && (log.entry_sectors() == 0 || state.is_for_one_writer(&log))
+            if matches!(state.role.get(), Role::Standby | Role::Snapshot(_)) {
+                return Ok(());
+            }
+            if let Way::Shared(log) = state.way().await
+                && state.role.get() == Role::Sharer
+                && log.entry_sectors() == 0
             {
                 first(state.sharer.retire(&log), state.lacks_quorums(&log)).await;
                 state.way().await;
@@ -144,7 +137,7 @@ impl Handle {
         progress: Progress,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
         let state = self.state.clone();
-        let may_begin = !state.is_releasing.get() && !progress.is_halted();
+        let may_begin = state.life.get() == Life::Serving && !progress.is_halted();
         let Some(holder) = state.open_holder().filter(|_| may_begin) else {
             return Either::Right(state.begin(request, progress));
         };
@@ -160,11 +153,7 @@ impl Handle {
 
     /// The outcome of a request that is empty or out of range, provided that the role allows its kind.
     pub fn at_once(&self, request: &Request) -> Option<Result<Reply, Error>> {
-        let credentials = self.credentials();
-        request.at_once(match self.state.role.get() {
-            Role::Snapshot(id) => credentials.volume.snapshot(id)?.size_bytes,
-            _ => credentials.volume.size_bytes,
-        })
+        self.state.at_once(request)
     }
 
     /// Takes credentials that have come without a petition.
@@ -172,10 +161,9 @@ impl Handle {
         self.state.session().update(credentials);
     }
 
-    /// Makes a standby a writer. It must have the credentials in which the manager has done that.
+    /// Makes a standby the holder. It must have the credentials in which the manager has done that.
     pub fn take_over(&self) {
-        assert_eq!(self.state.role.replace(Role::Writer), Role::Standby);
-        self.state.note_sole_writer();
+        assert_eq!(self.state.role.replace(Role::Holder), Role::Standby);
         self.state.changed().notify();
     }
 
@@ -193,7 +181,9 @@ impl Handle {
     /// Later requests fail.
     pub fn release(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let state = self.state.clone();
-        state.is_releasing.set(true);
+        if state.life.get() == Life::Serving {
+            state.life.set(Life::Releasing);
+        }
         state.changed().notify();
         async move { state.outcome().await }
     }
@@ -205,7 +195,7 @@ impl Handle {
 
     /// Why the handle has ended, if it has.
     pub fn ending(&self) -> Option<Error> {
-        self.state.outcome.get().map(reason)
+        self.state.life.get().outcome().map(reason)
     }
 
     /// Ends when the handle has, with the reason.
@@ -229,7 +219,7 @@ impl Handle {
 
     /// What it has done so far.
     pub fn counters(&self) -> Counters {
-        let holder = self.state.holder.borrow();
+        let holder = self.state.holder();
         let held = (holder.as_ref()).map_or(self.state.counters.get(), |holder| holder.counters());
         let is_changing_logs = match holder.as_ref() {
             Some(holder) => holder.is_changing_logs(),
@@ -252,10 +242,46 @@ fn reason(outcome: Result<(), Error>) -> Error {
     outcome.err().unwrap_or(Error::Closed)
 }
 
+/// What a handle is doing, and so where requests go.
+#[derive(Clone)]
+enum Mode {
+    /// The manager has yet to take this process's claim.
+    Claiming,
+    /// Requests wait for the next mode.
+    Waiting,
+    /// The holder is opening the volume or releasing it, and requests wait.
+    Changing(Rc<Holder>),
+    Holding(Rc<Holder>),
+    /// Requests go to the shared log whenever there is an open one. An exclusive writer that has not opened the
+    /// volume yet only reads there.
+    Sharing,
+    Following,
+    Snapshot(Rc<Snapshot>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Serving,
+    /// The requests in progress go on, and new ones fail.
+    Releasing,
+    Ended(Result<(), Error>),
+}
+
+impl Life {
+    fn outcome(self) -> Option<Result<(), Error>> {
+        match self {
+            Self::Ended(outcome) => Some(outcome),
+            Self::Serving | Self::Releasing => None,
+        }
+    }
+}
+
 /// Where a request can go now.
 enum Way {
     Sole(Rc<Holder>),
     Shared(SharedLog),
+    Commits,
+    Snapshot(Rc<Snapshot>),
 }
 
 /// The session's signal is notified whenever there may be a new way.
@@ -264,24 +290,12 @@ struct State {
     manager: Petitioner,
     key: Arc<NodeKey>,
     role: Cell<Role>,
+    mode: RefCell<Mode>,
+    life: Cell<Life>,
     sharer: Sharer,
-    snapshot: Option<Snapshot>,
+    follower: Follower,
     /// Knows the requests that have not gone straight to a holder.
     watchdog: Rc<Watchdog>,
-    holder: RefCell<Option<Rc<Holder>>>,
-    /// Whether the manager has taken this process's claim, or it needs none.
-    has_claimed: Cell<bool>,
-    /// Whether no other attachment may write while this one may.
-    is_exclusive: Cell<bool>,
-    /// Whether the holder has opened the volume, and has not begun to leave it.
-    is_holding: Cell<bool>,
-    /// Whether the shared log is in use whatever the credentials demand.
-    keeps_sharing: Cell<bool>,
-    /// Whether it is in use for reads alone, since too few servers have answered for an opening.
-    only_reads: Cell<bool>,
-    is_releasing: Cell<bool>,
-    /// Set when the handle is released or fails.
-    outcome: Cell<Option<Result<(), Error>>>,
     ended: Signal,
     /// Those of the last holder, from which the next one counts on.
     counters: Cell<Counters>,
@@ -296,63 +310,85 @@ impl State {
         self.session().changed()
     }
 
-    fn wants_sole(&self) -> bool {
-        self.role.get() == Role::Writer && self.session().credentials().demands.mode == Mode::Sole
+    fn enter(&self, mode: Mode) {
+        self.mode.replace(mode);
+        self.changed().notify();
     }
 
-    /// Whether a second writer has come since the log began. It must be closed first, since its record still
-    /// lets a deposed holder repeat its writes.
-    fn is_for_one_writer(&self, log: &SharedLog) -> bool {
-        log.volume().last_writer != Incarnation(0)
-            && self.session().credentials().demands.mode == Mode::Shared
+    fn holder(&self) -> Option<Rc<Holder>> {
+        match &*self.mode.borrow() {
+            Mode::Changing(holder) | Mode::Holding(holder) => Some(holder.clone()),
+            _ => None,
+        }
     }
 
     fn open_holder(&self) -> Option<Rc<Holder>> {
-        let holder = self.holder.borrow().clone();
-        holder.filter(|holder| self.is_holding.get() && holder.ending().is_none())
+        match &*self.mode.borrow() {
+            Mode::Holding(holder) if holder.ending().is_none() => Some(holder.clone()),
+            _ => None,
+        }
     }
 
     fn end(&self, outcome: Result<(), Error>) {
-        if self.outcome.get().is_none() {
-            self.outcome.set(Some(outcome));
-            self.holder
-                .borrow()
-                .iter()
-                .for_each(|holder| holder.end(reason(outcome)));
+        if self.life.get().outcome().is_none() {
+            self.life.set(Life::Ended(outcome));
+            self.holder().inspect(|it| it.end(reason(outcome)));
             self.ended.notify();
         }
     }
 
     async fn outcome(&self) -> Result<(), Error> {
-        self.ended.until(|| self.outcome.get().is_some()).await;
-        self.outcome.get().expect("it has ended")
+        let outcome = || self.life.get().outcome();
+        self.ended.until(|| outcome().is_some()).await;
+        outcome().expect("it has ended")
     }
 
     async fn live(self: Rc<Self>) {
         let detached = self.manager.detached().map(|()| Err(Error::Fenced));
-        let chores = first(self.watchdog.run(&self.manager), self.rest_when_unread());
-        let serve = async {
-            match (self.role.get(), &self.snapshot) {
-                (_, Some(snapshot)) => {
-                    let deleted = snapshot.deleted().map(|()| Err(Error::Fenced));
-                    first(deleted, self.released().map(Ok)).await
-                }
-                (Role::Snapshot(_), None) => Err(Error::Fenced),
-                _ => self.change_modes().await,
-            }
-        };
-        let work = first(serve, chores);
+        let work = first(self.serve(), self.watchdog.run(&self.manager));
         self.end(first(self.outcome(), first(detached, work)).await);
     }
 
-    /// Stops the attachment's earlier processes, and has their shared log closed. An entry that one of them
-    /// has left half stored could otherwise surface later, on top of a write of this one.
+    /// Plays the role, until the handle is released or has lost the volume.
+    async fn serve(&self) -> Result<(), Error> {
+        let mode = self.mode.borrow().clone();
+        let until_it_holds = async {
+            if let Mode::Claiming = mode {
+                self.claim().await;
+            }
+            match (self.role.get(), mode) {
+                (_, Mode::Snapshot(snapshot)) => {
+                    snapshot.deleted().map(|()| Err(Error::Fenced)).await
+                }
+                (Role::Snapshot(_), _) => Err(Error::Fenced),
+                (Role::Sharer, _) => self.share().await,
+                (Role::Holder | Role::Reader | Role::Standby, _) => {
+                    let holds = self.changed().until(|| self.role.get() == Role::Holder);
+                    first(holds.map(Ok), self.read()).await
+                }
+            }
+        };
+        first(until_it_holds, self.released().map(Ok)).await?;
+
+        loop {
+            self.enter(Mode::Waiting);
+            if self.life.get() == Life::Releasing && self.watchdog.is_idle() {
+                return Ok(());
+            }
+            let has_room = self.session().newest().log.quota_bytes > 0;
+            let may_open = self.read_until_quorums_answer().map(|()| true);
+            if has_room || first(self.released().map(|()| false), may_open).await {
+                self.hold().await?;
+            }
+        }
+    }
+
+    /// Stops the attachment's earlier processes. A sharer then has their log closed, as a holder's opening does. An
+    /// entry that one of them has left half stored could otherwise surface later, on top of a write of this one.
     async fn claim(&self) {
-        let has_predecessor = !self.has_claimed.get() && self.manager.claim().await;
-        self.has_claimed.set(true);
-        self.note_sole_writer();
-        self.changed().notify();
-        if !has_predecessor || self.role.get() != Role::Writer || mutant!(keeps_predecessors_log) {
+        let has_predecessor = self.manager.claim().await;
+        self.enter(Mode::Waiting);
+        if !has_predecessor || self.role.get() != Role::Sharer || mutant!(keeps_predecessors_log) {
             return;
         }
 
@@ -363,54 +399,24 @@ impl State {
         }
     }
 
-    /// The answer to a claim or a takeover has the record that stops all earlier writers.
-    fn note_sole_writer(&self) {
-        if self.is_exclusive.get() && self.has_claimed.get() && self.role.get() == Role::Writer {
-            let revision = self.session().newest().revision;
-            self.sharer.alone_after.set(Some(revision));
-        }
+    async fn share<Never>(&self) -> Never {
+        self.enter(Mode::Sharing);
+        self.sharer.run(&self.watchdog).await
     }
 
-    /// A hypervisor reads a sector as soon as it begins to wait for a migration, which must not slow the
-    /// guest until that ends. The lull doubles, since a guest that has moved may read for long before it
-    /// writes, and each change of mode is a pause.
-    async fn rest_when_unread<Never>(&self) -> Never {
-        let (mut lull, mut rested_in) = (self.manager.tuning().standby_lull, None);
+    /// Follows the commits, unless the volume has a shared log or is about to get one.
+    async fn read<Never>(&self) -> Never {
+        let session = self.session();
+        let must_follow = || {
+            let newest = session.newest();
+            let is_held = (newest.user).is_some_and(|it| it.key != session.context().manager_key());
+            let is_sole = session.credentials().demands.mode == stonework_map::Mode::Sole;
+            newest.log.sharing.is_none() && (is_held || is_sole)
+        };
         loop {
-            let slows_a_holder = || {
-                let credentials = self.session().credentials();
-                self.role.get() == Role::Standby
-                    && credentials.demands.mode.has_shared_writes()
-                    && credentials.volume.is_shared()
-                    && rested_in != Some(credentials.volume.log.id)
-            };
-            self.changed().until(slows_a_holder).await;
-            self.watchdog.lull(&self.resources.context, lull).await;
-
-            rested_in = Some(self.session().volume().log.id);
-            self.manager.insist(Petition::Rest).await;
-            lull = (2 * lull).min(MAX_STANDBY_LULL);
-        }
-    }
-
-    async fn change_modes(&self) -> Result<(), Error> {
-        first(self.claim(), self.released()).await;
-        loop {
-            if self.wants_sole() && self.session().newest().log.quota_bytes == 0 {
-                first(self.released(), self.read_until_quorums_answer()).await;
-            }
-            if self.is_releasing.get() && self.watchdog.is_idle() {
-                return Ok(());
-            }
-            if self.wants_sole() && self.sharer.is_settled() {
-                self.hold().await?;
-            } else {
-                first(
-                    first(self.holding_is_due(), self.released()),
-                    self.sharer.run(&self.watchdog),
-                )
-                .await;
-            }
+            first(self.changed().until(must_follow), self.share()).await;
+            self.enter(Mode::Following);
+            first(self.changed().until(|| !must_follow()), self.follower.run()).await;
         }
     }
 
@@ -420,20 +426,18 @@ impl State {
         let read = async {
             let patience = self.manager.tuning().patience;
             self.resources.context.sleep(patience).await;
-            self.only_reads.set(true);
-            self.sharer.run(&self.watchdog).await
+            self.share().await
         };
-        let has_company = self.changed().until(|| !self.wants_sole());
         let may_open = self.manager.reach_quorums(async || {
             if self.session().newest().log.is_fenced {
                 // Only the manager knows who speaks for a fenced log. It opens one again that cannot be closed.
                 self.manager.insist(Petition::Share).await;
-            } else if self.only_reads.get() {
+            } else if matches!(*self.mode.borrow(), Mode::Sharing) {
                 // Reads stop until a manager has recorded the opening.
                 self.manager.insist(Petition::Refresh).await;
             }
         });
-        // A manager shares no idle volume for a lone writer while it could close that one's log itself.
+        // A manager shares no idle volume for an exclusive writer while it could close that one's log itself.
         let is_cut_off = async {
             // It may have been paused, and then misses no server until some seconds after its first answer.
             for pause in [LONG_SILENCE, MANAGERS_LAG] {
@@ -444,9 +448,7 @@ impl State {
                 pending::<()>().await;
             }
         };
-        first(first(first(may_open, is_cut_off), has_company), read).await;
-        self.only_reads.set(false);
-        self.changed().notify();
+        first(first(may_open, is_cut_off), read).await;
     }
 
     /// Ends if the log has no room, so that it can be read without quorums, and those stay silent.
@@ -461,115 +463,72 @@ impl State {
 
     /// Ends when a release has begun, and no request is in progress but those that a holder has.
     async fn released(&self) {
-        self.changed().until(|| self.is_releasing.get()).await;
+        (self.changed().until(|| self.life.get() == Life::Releasing)).await;
         self.watchdog.idle().await;
     }
 
-    /// Runs a holder until it has left the volume, or sharers have got it.
+    /// Runs a holder until it has released the volume, or its opening has been given up.
     async fn hold(&self) -> Result<(), Error> {
-        let (session, key) = (self.session(), self.key.public());
-        let holder = Holder::resume(
+        let (manager, key) = (self.manager.clone(), self.key.public());
+        let holder = Rc::new(Holder::resume(
             &self.resources,
-            self.manager.clone(),
+            manager,
             key,
             self.counters.get(),
-        );
-        let holder = Rc::new(holder);
-        self.holder.replace(Some(holder.clone()));
+        ));
+        self.enter(Mode::Changing(holder.clone()));
 
         let serve = async {
             holder.ready().await?;
-            self.is_holding.set(true);
-            self.changed().notify();
-            first(self.sharing_is_due(), self.released()).await;
-            self.is_holding.set(false);
+            self.enter(Mode::Holding(holder.clone()));
+            self.released().await;
+            self.enter(Mode::Changing(holder.clone()));
             holder.release().await
         };
-        // The manager lets nobody open a shared log that other writers use.
-        let is_overtaken =
-            || session.credentials().demands.mode == Mode::Shared && session.newest().is_shared();
-        let overtaken = self.changed().until(is_overtaken).map(Ok);
-        let outcome = first(serve, first(holder.ended().map(Err), overtaken)).await;
+        let outcome = first(serve, holder.ended().map(Err)).await;
 
         holder.end(Error::Fenced);
-        self.is_holding.set(false);
-        self.holder.take();
         self.counters.set(holder.counters());
+        self.enter(Mode::Waiting);
 
         // A holder that another one has deposed must not take the volume back.
-        let newest = session.newest();
-        let has_been_shared = newest.last_writer == Incarnation(0) || !self.wants_sole();
-        outcome.or_else(|error| {
-            (has_been_shared && !newest.is_deleted)
-                .then_some(())
-                .ok_or(error)
-        })
-    }
-
-    /// Ends when the volume is this writer's alone, and its entries are settled. An opening takes a
-    /// manager and quorums of the servers, so a sharer goes on sharing until those have answered.
-    async fn holding_is_due(&self) {
-        self.changed()
-            .until(|| self.role.get() == Role::Writer)
-            .await;
-        loop {
-            if !self.wants_sole() {
-                self.keeps_sharing.set(!mutant!(opens_without_manager));
-                self.changed().until(|| self.wants_sole()).await;
-                let is_shared = || self.session().newest().is_shared();
-                let is_needless = self.changed().until(|| !self.wants_sole() || !is_shared());
-                let refresh = async || self.manager.insist(Petition::Refresh).await;
-                let has_answered = self.manager.reach_quorums(refresh).map(|()| true);
-                if !first(is_needless.map(|()| false), has_answered).await {
-                    refresh().await;
-                }
-                self.keeps_sharing.set(false);
-            }
-            self.changed()
-                .until(|| !self.wants_sole() || self.sharer.is_settled())
-                .await;
-            if self.wants_sole() {
-                return;
-            }
-        }
-    }
-
-    /// Ends when a manager wants the volume shared, and still runs. The demand may be old news to a
-    /// process that was paused, and the guest waits from here until a manager has recorded the commit.
-    /// Without quorums of the servers that would never happen, so the newcomer waits instead.
-    async fn sharing_is_due(&self) {
-        loop {
-            self.changed().until(|| !self.wants_sole()).await;
-            let has_left = self.changed().until(|| self.wants_sole());
-            let has_answered = self.manager.reach_quorums(async || {
-                if !mutant!(shares_without_manager) {
-                    self.manager.insist(Petition::Refresh).await;
-                }
-            });
-            first(has_left, has_answered).await;
-            if !self.wants_sole() {
-                return;
-            }
-        }
+        let newest = self.session().newest();
+        let was_given_up = newest.last_writer == Incarnation(0) && !newest.is_deleted;
+        outcome.or_else(|error| was_given_up.then_some(()).ok_or(error))
     }
 
     async fn way(&self) -> Way {
         while !self.manager.is_detached() {
-            if let Some(holder) = self.open_holder() {
-                return Way::Sole(holder);
-            }
-            let is_sharing =
-                self.keeps_sharing.get() || self.only_reads.get() || !self.wants_sole();
-            if let Some(log) = self
-                .sharer
-                .log()
-                .filter(|_| is_sharing && self.holder.borrow().is_none())
-            {
-                return Way::Shared(log);
+            let way = match &*self.mode.borrow() {
+                Mode::Claiming | Mode::Waiting | Mode::Changing(_) => None,
+                Mode::Holding(_) => self.open_holder().map(Way::Sole),
+                Mode::Sharing => self.sharer.log().map(Way::Shared),
+                Mode::Following => Some(Way::Commits),
+                Mode::Snapshot(snapshot) => Some(Way::Snapshot(snapshot.clone())),
+            };
+            if let Some(way) = way {
+                return way;
             }
             self.changed().next().await;
         }
         pending().await
+    }
+
+    /// The holder, once it has opened the volume.
+    async fn sole_way(&self) -> Rc<Holder> {
+        loop {
+            if let Way::Sole(holder) = self.way().await {
+                return holder;
+            }
+            self.changed().next().await;
+        }
+    }
+
+    async fn shared_way(&self) -> SharedLog {
+        match self.way().await {
+            Way::Shared(log) => log,
+            _ => unreachable!("a sharer has no other mode"),
+        }
     }
 
     /// Runs work that counts as a request, until the handle ends.
@@ -578,7 +537,7 @@ impl State {
         work: W,
     ) -> impl Future<Output = Result<T, Error>> + use<T, W> {
         let (state, (sender, receiver)) = (self.clone(), futures::channel::oneshot::channel());
-        let (busy, is_late) = (self.watchdog.begin(), self.is_releasing.get());
+        let (busy, is_late) = (self.watchdog.begin(), self.life.get() != Life::Serving);
         let task = async move {
             let ended = state.outcome().map(|outcome| Err(reason(outcome)));
             let work = async {
@@ -601,43 +560,54 @@ impl State {
         request: Request,
         progress: Progress,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
-        let bytes = request.bytes();
         self.spawn(async move |state| {
-            if request.is_change() && state.role.get() != Role::Writer {
+            let role = state.role.get();
+            if request.is_change() && !matches!(role, Role::Holder | Role::Sharer) {
                 return Err(Error::ReadOnly);
             }
-            if let Role::Snapshot(_) = state.role.get() {
-                let snapshot = state.snapshot.as_ref().ok_or(Error::Fenced)?;
-                return snapshot.call(request).await;
-            }
-            if let Some(outcome) = request.at_once(state.session().volume().size_bytes) {
+            if let Some(outcome) = state.at_once(&request) {
                 return outcome;
             }
+            let bytes = request.bytes();
             match request {
+                _ if !request.is_change() => state.look(request).await,
+                _ if role == Role::Holder => state.change_alone(request, progress).await,
                 Request::Write { data, .. } => state.change(bytes, Some(data), progress).await,
-                Request::Trim { .. } => state.change(bytes, None, progress).await,
-                _ => state.look(request).await,
+                _ => state.change(bytes, None, progress).await,
             }
         })
     }
 
+    fn at_once(&self, request: &Request) -> Option<Result<Reply, Error>> {
+        let volume = self.session().volume();
+        request.at_once(match self.role.get() {
+            Role::Snapshot(id) => volume.snapshot(id)?.size_bytes,
+            _ => volume.size_bytes,
+        })
+    }
+
     async fn look(&self, request: Request) -> Result<Reply, Error> {
-        let lookout = &Lookout::default();
+        let (lookout, is_difference) = (
+            &Lookout::default(),
+            matches!(request, Request::Difference { .. }),
+        );
         loop {
-            let outcome = match self.way().await {
+            let way = match is_difference && self.role.get() == Role::Holder {
+                true => Way::Sole(self.sole_way().await),
+                false => self.way().await,
+            };
+            let outcome = match way {
                 Way::Sole(holder) => {
                     Some(holder.call(request.clone()).await).filter(|it| *it != Err(Error::Fenced))
                 }
-                Way::Shared(_)
-                    if self.only_reads.get() && matches!(request, Request::Difference { .. }) =>
-                {
-                    self.changed().until(|| !self.only_reads.get()).await;
-                    None
-                }
-                Way::Shared(_) if matches!(request, Request::Difference { .. }) => {
-                    Some(Err(Error::Refused))
-                }
+                Way::Snapshot(snapshot) => Some(snapshot.call(request.clone()).await),
+                Way::Shared(_) | Way::Commits if is_difference => Some(Err(Error::Refused)),
                 Way::Shared(log) => self.sharer.look(&log, &request, lookout).await,
+                Way::Commits => {
+                    let has_ended = || !matches!(*self.mode.borrow(), Mode::Following);
+                    let ended = self.changed().until(has_ended).map(|()| None);
+                    first(ended, Box::pin(self.follower.look(&request)).map(Some)).await
+                }
             };
             if let Some(outcome) = outcome {
                 return outcome;
@@ -645,45 +615,41 @@ impl State {
         }
     }
 
-    /// Writes `data`, or else trims.
+    /// An exclusive writer's change that has had to wait.
+    async fn change_alone(&self, request: Request, progress: Progress) -> Result<Reply, Error> {
+        loop {
+            let holder = progress.between_effects(self.sole_way()).await?;
+            if !progress.is_halted() {
+                return holder.attempt(request, progress).await;
+            }
+            progress.resumed().await?;
+        }
+    }
+
+    /// A sharer's write of `data`, or else its trim.
     async fn change(
         &self,
         bytes: Range<u64>,
         data: Option<Bytes>,
         progress: Progress,
     ) -> Result<Reply, Error> {
+        if !(bytes.start | bytes.end).is_multiple_of(SECTOR) {
+            let block_bytes = SECTOR as u32;
+            return Err(Error::PartialBlock { block_bytes });
+        }
         let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), progress.is_patient());
         let rank = self.sharer.seniority.arrive();
         while let Some((Range { start, end }, data)) = left.pop_front() {
-            match progress.between_effects(self.way()).await? {
+            match progress.between_effects(self.shared_way()).await? {
                 _ if progress.is_halted() => {
                     left.push_front((start..end, data));
                     progress.resumed().await?;
                 }
-                Way::Sole(holder) => {
-                    let (offset, length) = (start, end - start);
-                    let write = data.map(|data| Request::Write { offset, data });
-                    let request = write.unwrap_or(Request::Trim { offset, length });
-                    holder.attempt(request, progress.clone()).await?;
-                }
-                Way::Shared(_) if self.only_reads.get() => {
-                    left.push_front((start..end, data));
-                    let may_write = self.changed().until(|| !self.only_reads.get());
-                    progress.between_effects(may_write).await?;
-                }
-                Way::Shared(_) if start % SECTOR != 0 || end % SECTOR != 0 => {
-                    let block_bytes = SECTOR as u32;
-                    return Err(Error::PartialBlock { block_bytes });
-                }
-                Way::Shared(log) if self.is_for_one_writer(&log) => {
-                    left.push_front((start..end, data));
-                    self.sharer.retire(&log).await;
-                }
-                Way::Shared(_) if rank.must_wait() => {
+                _ if rank.must_wait() => {
                     left.push_front((start..end, data));
                     progress.between_effects(rank.turn()).await?;
                 }
-                Way::Shared(log) => {
+                log => {
                     let sectors = start / SECTOR..end / SECTOR;
                     let rest = self
                         .sharer

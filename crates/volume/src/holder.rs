@@ -145,7 +145,7 @@ impl Holder {
     }
 
     /// Waits for the requests in progress, commits, and leaves the volume idle, so that the next user
-    /// needs no close. It leaves the volume shared if the manager wants that. Later requests fail.
+    /// needs no close. Later requests fail.
     pub fn release(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let state = self.state.clone();
         state.is_releasing.set(true);

@@ -11,7 +11,7 @@
 //! has the contents of its highest-numbered change. The holder, a commit and a closer all apply that
 //! one rule, so it does not matter in which order things end.
 //!
-//! A [`Handle`] runs a holder while its attachment is the only one in use, and shares the volume otherwise.
+//! A [`Handle`] runs what its attachment calls for: a holder, a sharer, or a follower of the holder's commits.
 //!
 //! This crate knows nothing of codes, quorums or the index's format, and does no I/O.
 
@@ -25,6 +25,7 @@ mod edges;
 mod entry;
 mod extents;
 mod flatten;
+mod follower;
 mod forwarding;
 mod garbage;
 mod handle;

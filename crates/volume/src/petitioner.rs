@@ -5,11 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{join_all, join3};
-use stonework_log::SharedLog;
 use stonework_map::{
-    Claim, Declined, Generation, Group, Incarnation, LogId, Mode, Petition, PinId, PublicKey,
+    Claim, Declined, Demands, Generation, Group, Incarnation, LogId, Petition, PinId, PublicKey,
     ServerId, User,
 };
 use stonework_mutant::mutant;
@@ -82,11 +80,16 @@ impl Petitioner {
 
     /// Like [`Self::ask`], but tells a manager that cannot answer yet from none.
     pub async fn send(&self, petition: Petition) -> Result<(), Declined> {
+        self.consult(petition).await.map(drop)
+    }
+
+    /// Like [`Self::send`], and gives the demands of that very answer.
+    pub async fn consult(&self, petition: Petition) -> Result<Demands, Declined> {
         let petition = match self.snapshot {
             Some(id) if petition == Petition::Refresh => Petition::RefreshSnapshot(id),
             _ => petition,
         };
-        let verdict = self.session.petition(petition).await;
+        let verdict = self.session.consult(petition).await;
         if verdict == Err(Declined::Detached) {
             self.is_detached.set(true);
             self.session.changed().notify();
@@ -155,9 +158,6 @@ impl Petitioner {
         mut previous: Option<Incarnation>,
     ) -> Result<Incarnation, Error> {
         loop {
-            if previous.is_some() && !mutant!(reopens_when_cut_off) {
-                self.reach_readers_log().await;
-            }
             let seen = self.session.newest();
             let has_another_written = previous.is_some_and(|own| own != seen.last_writer);
             if seen.is_deleted || has_another_written && !mutant!(holder_retries) {
@@ -171,43 +171,6 @@ impl Petitioner {
             // The petition may have taken effect, and the steward may have deposed it since.
             if self.session.newest().last_writer == user.incarnation {
                 previous = Some(user.incarnation);
-            }
-        }
-    }
-
-    /// Waits until a quorum of the log that readers use has answered, if there is such a log, and one of
-    /// each group. An opening fences that log, so a holder that cannot close it would keep the readers
-    /// waiting.
-    async fn reach_readers_log(&self) {
-        let session = &self.session;
-        let is_watched = || {
-            session.credentials().demands.mode == Mode::Watched
-                && session.newest().log.sharing.is_some()
-        };
-        while is_watched() {
-            let (volume, known) = (session.volume(), session.credentials());
-            let answered = async {
-                if !volume.is_shared() {
-                    return std::future::pending().await;
-                }
-                SharedLog::new(session).next_time().await;
-                if !mutant!(reopens_without_groups) {
-                    join_all(known.groups.iter().map(|it| self.reach_group(it))).await;
-                }
-                true
-            };
-            let is_outdated = || {
-                !is_watched()
-                    || session.volume().log.id != volume.log.id
-                    || session.credentials().groups != known.groups
-            };
-            if first(
-                answered,
-                session.changed().until(is_outdated).map(|()| false),
-            )
-            .await
-            {
-                return;
             }
         }
     }
@@ -277,10 +240,17 @@ impl Petitioner {
         }
     }
 
-    /// The steward's opening fences a shared log, and nobody reads until its close has ended.
-    async fn spare_sharers(&self) {
+    /// The steward's opening fences the log, and nobody reads until its close has ended. A holder that a reader
+    /// waits for may only be unable to commit, beside servers that the manager does not miss, such as hung disks.
+    async fn spare_guests(&self) {
+        let is_in_use = || {
+            let known = self.session.credentials();
+            let is_followed = known.demands.has_readers && !mutant!(deposes_without_quorums);
+            let is_held = known.volume.user.is_some() && !known.volume.log.is_fenced;
+            known.volume.is_shared() || is_held && is_followed
+        };
         let refresh = async {
-            while self.session.volume().is_shared() {
+            while is_in_use() {
                 self.session.context().sleep(self.tuning.patience).await;
                 self.ask(Petition::Refresh).await;
             }
@@ -306,7 +276,7 @@ impl Petitioner {
         };
 
         if user.key == self.session.context().manager_key() {
-            self.spare_sharers().await;
+            self.spare_guests().await;
         }
         let mut backoff = self.backoff();
         while !is_decided() {

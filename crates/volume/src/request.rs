@@ -36,7 +36,7 @@ pub enum Request {
     /// Tells holes from data. Answered by [`Reply::Status`].
     Status { offset: u64, length: u64 },
     /// Tells what has changed since an older snapshot, and `with_status` also holes from data. Answered
-    /// by [`Reply::Difference`], or by [`Error::Refused`] without that snapshot or in shared mode.
+    /// by [`Reply::Difference`], or by [`Error::Refused`] without that snapshot, or unless the caller is the holder or reads a snapshot.
     Difference {
         offset: u64,
         length: u64,

@@ -16,7 +16,6 @@ pub struct Snapshot {
     /// Only reads segments and the index.
     committer: Committer,
     id: PinId,
-    size_bytes: u64,
 }
 
 impl Snapshot {
@@ -24,34 +23,13 @@ impl Snapshot {
     pub fn open(manager: &Petitioner, resources: &Resources, id: PinId) -> Option<Self> {
         let mut committer = Committer::new(manager, resources);
         committer.index = committer.index.pinned(id)?;
-        let size_bytes = manager.session().volume().snapshot(id)?.size_bytes;
-        Some(Self {
-            committer,
-            id,
-            size_bytes,
-        })
+        manager.session().volume().snapshot(id)?;
+        Some(Self { committer, id })
     }
 
-    /// It may never end once the snapshot is [deleted](Self::deleted).
+    /// For a range within the snapshot that is not empty. It may never end once the snapshot is [deleted](Self::deleted).
     pub async fn call(&self, request: Request) -> Result<Reply, Error> {
-        if let Some(outcome) = request.at_once(self.size_bytes) {
-            return outcome;
-        }
-        let (bytes, blocks) = (request.bytes(), blocks_of(&request.bytes()));
-        match request {
-            Request::Read { .. } => {
-                let (items, rounds) = load_committed(&self.committer, blocks).await?;
-                Ok(reply_of(bytes, items, rounds))
-            }
-            Request::Status { .. } => {
-                let extents = locate_committed(&self.committer, blocks).await;
-                Ok(spans_of(extents, bytes))
-            }
-            Request::Difference {
-                since, with_status, ..
-            } => difference(&self.committer, bytes, since, with_status).await,
-            Request::Write { .. } | Request::Trim { .. } => Err(Error::ReadOnly),
-        }
+        look_at_commit(&self.committer, &request).await
     }
 
     /// Ends when a record lacks the snapshot, which a server may tell before the manager.
@@ -59,5 +37,21 @@ impl Snapshot {
         let session = self.committer.session();
         let is_deleted = || session.newest().snapshot(self.id).is_none();
         session.changed().until(is_deleted).await;
+    }
+}
+
+/// The outcome of a request whose range is not empty, as of the commit that the committer's index shows.
+pub async fn look_at_commit(committer: &Committer, request: &Request) -> Result<Reply, Error> {
+    let (bytes, blocks) = (request.bytes(), blocks_of(&request.bytes()));
+    match *request {
+        Request::Read { .. } => {
+            let (items, rounds) = load_committed(committer, blocks).await?;
+            Ok(reply_of(bytes, items, rounds))
+        }
+        Request::Status { .. } => Ok(spans_of(locate_committed(committer, blocks).await, bytes)),
+        Request::Difference {
+            since, with_status, ..
+        } => difference(committer, bytes, since, with_status).await,
+        Request::Write { .. } | Request::Trim { .. } => Err(Error::ReadOnly),
     }
 }

@@ -17,7 +17,6 @@ use crate::backlog::Piece;
 use crate::commit::Committer;
 use crate::reader::Reader;
 use crate::shared::Shared;
-use crate::sharing::room;
 use crate::space::{Effort, Moment, Space, Verdict};
 use crate::throttle::Throttle;
 use crate::writer::Writer;
@@ -44,6 +43,7 @@ pub struct Tenure {
     /// The number of the last commit, and the highest number that a caller wants committed.
     committed: Cell<u64>,
     wanted: Cell<u64>,
+    began_commit_at: Cell<Option<Time>>,
 }
 
 impl Tenure {
@@ -68,6 +68,7 @@ impl Tenure {
             has_stayed: Cell::new(false),
             committed: Cell::new(writer.book().last_number()),
             wanted: Cell::new(0),
+            began_commit_at: Cell::new(None),
             writer: writer.into(),
             committer,
         }
@@ -88,7 +89,7 @@ impl Tenure {
     /// Whether the generation has ended with the holder's own release.
     pub fn is_released(&self) -> bool {
         let mark = self.shared.session().newest().view.mark;
-        matches!(self.leaving.get(), Some((own, Afterwards::Release | Afterwards::Share(_))) if own == mark)
+        matches!(self.leaving.get(), Some((own, Afterwards::Release)) if own == mark)
     }
 
     /// Gives the changes that are not acknowledged back to the backlog. The tenure must not run again.
@@ -309,7 +310,7 @@ impl Tenure {
         let (credentials, writer) = (self.shared.session().credentials(), self.writer.borrow());
         let (volume, demands) = (&credentials.volume, &credentials.demands);
         if self.shared.may_release.get() {
-            return Ok((self.committer.parting(), Effort::Drop));
+            return Ok((Afterwards::Release, Effort::Drop));
         }
         if demands.retire == Some(writer.log().id) {
             return Ok((Afterwards::NewLog, Effort::None));
@@ -323,8 +324,11 @@ impl Tenure {
             || (volume.shares.iter()).any(|share| {
                 (credentials.group(share.group)).is_some_and(|group| group.epoch > share.epoch)
             });
-        let due = (self.throttle.borrow()).commit_due(&writer, &self.space.borrow());
-        match due {
+        // Every commit names the barrier. So a cleaning that is due goes first, or readers could starve it.
+        let own = (self.throttle.borrow()).commit_due(&writer, &self.space.borrow());
+        let for_readers = (demands.barriers.demanded()).map(|_| (self.barrier_due(), Effort::Drop));
+        let dues = own.into_iter().chain(for_readers);
+        match dues.min_by_key(|&(due, _)| due.max(self.shared.now())) {
             Some((due, effort)) if due <= self.shared.now() => Ok((Afterwards::Continue, effort)),
             _ if is_demanded || self.wanted.get() > self.committed.get() => {
                 Ok((Afterwards::Continue, Effort::Drop))
@@ -336,6 +340,14 @@ impl Tenure {
             }
             later => (self.next_copying(&writer)).ok_or(later.map(|(due, _)| due)),
         }
+    }
+
+    /// Each commit stores a part or two, however little has changed, so readers get only a few in a second.
+    fn barrier_due(&self) -> Time {
+        let interval = self.shared.tuning().barrier_interval;
+        let last = self.began_commit_at.get();
+        (last.filter(|_| !mutant!(commits_for_every_read)))
+            .map_or(self.shared.now(), |it| it + interval)
     }
 
     fn next_copying(&self, writer: &Writer) -> Option<(Afterwards, Effort)> {
@@ -365,7 +377,8 @@ impl Tenure {
             let cleaning = self.space.borrow_mut().begin_commit(&writer.load(), effort);
             (writer.freeze(), cleaning)
         };
-        let mut draft = committer.draft(number, afterwards);
+        let draft = committer.draft(number, afterwards);
+        self.began_commit_at.set(Some(shared.now()));
         if afterwards != Afterwards::Continue {
             self.leaving.set(Some((draft.mark, afterwards)));
             mutant!(stops_reading_early => self.may_have_left.set(true));
@@ -390,10 +403,6 @@ impl Tenure {
         let own = adds.filter(|line| line.segment.mark == draft.mark);
         let parts: usize = own.map(|line| line.shape.parts()).sum();
 
-        if let Afterwards::Share(_) = afterwards {
-            room::ask(committer, &prepared).await;
-            room::allot(committer, &mut draft, &prepared);
-        }
         let before_petition = async |afterwards: &mut Afterwards| {
             if *afterwards == Afterwards::NewLog && self.should_stay().await {
                 *afterwards = Afterwards::Continue;

@@ -236,12 +236,13 @@ impl Throttle {
         let is_large = load.active.written_blocks.max(load.active.runs) >= tuning.commit_blocks
             || load.active.segments >= MAX_SEGMENTS / 3
             || writer.book().notice_bytes() > writer.log().quota_bytes / 4;
+        let has_readers = || self.shared.session().credentials().demands.has_readers;
         let ordinary = load.active.since.map(|since| {
             let is_due = is_large || self.needs_commit || self.shortage == Some(Shortage::Commit);
             let latest = since + tuning.commit_after;
             let due = if is_due {
                 since
-            } else if space.is_much_changed(&load) {
+            } else if space.is_much_changed(&load) || has_readers() {
                 latest.min(self.last_write + tuning.commit_when_idle)
             } else {
                 latest

@@ -37,8 +37,8 @@ pub struct Tuning {
     /// A stuck volume asks for news itself once its host's watch has had no answer for this long. A watch
     /// is held for at most 10 s.
     pub max_watch_silence: Duration,
-    /// A standby that has not been read for this long lets its holder return to sole mode.
-    pub standby_lull: Duration,
+    /// A commit that only a reader wants begins no sooner than this after the last one.
+    pub barrier_interval: Duration,
 }
 
 impl Tuning {
@@ -58,7 +58,7 @@ impl Tuning {
             retry: Duration::from_millis(20),
             patience: Duration::from_millis(500),
             max_watch_silence: Duration::from_millis(500),
-            standby_lull: Duration::from_millis(40),
+            barrier_interval: Duration::from_millis(10),
         }
     }
 }
@@ -86,7 +86,7 @@ impl Default for Tuning {
             retry: Duration::from_millis(10),
             patience: Duration::from_secs(1),
             max_watch_silence: Duration::from_secs(15),
-            standby_lull: Duration::from_secs(2),
+            barrier_interval: Duration::from_millis(250),
         }
     }
 }

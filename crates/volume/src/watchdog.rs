@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use stonework_map::Petition;
 use stonework_mutant::mutant;
-use stonework_task::{Context, Session, Signal, Time, first};
+use stonework_task::{Session, Signal, Time, first};
 
 use crate::forwarding;
 use crate::petitioner::Petitioner;
@@ -58,16 +58,6 @@ impl Watchdog {
     /// Ends when some work is in progress.
     pub async fn busy(&self) {
         self.changed.until(|| !self.is_idle()).await;
-    }
-
-    /// Ends when no work has been in progress for this long.
-    pub async fn lull(&self, context: &Context, length: Duration) {
-        loop {
-            self.idle().await;
-            if context.timeout(length, self.changed.next()).await.is_none() {
-                return;
-            }
-        }
     }
 
     /// Looks for newer credentials while some work has lasted for a whole period.

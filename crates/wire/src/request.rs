@@ -117,6 +117,9 @@ pub enum Body {
         group: GroupId,
         kept: Vec<SegmentId>,
     },
+    /// From a client with a grant: does the commit of this record have all that the member knows of? Answered
+    /// by `Done`, if the member speaks for its log, and has no entry and no later record or proposal.
+    Current { revision: u64 },
 }
 
 impl Body {
@@ -125,7 +128,7 @@ impl Body {
         match self {
             Self::Show | Self::Records => "show",
             Self::Append { .. } => "append",
-            Self::Confirm { .. } => "confirm",
+            Self::Confirm { .. } | Self::Current { .. } => "confirm",
             Self::List { .. } | Self::DropEntries { .. } | Self::FreeLitter { .. } => "list",
             Self::Fetch { .. } => "fetch",
             Self::Put { .. } => "put",

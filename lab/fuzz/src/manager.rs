@@ -235,6 +235,7 @@ impl Cluster {
                 pins: Vec::new(),
                 lost_entries: 0,
                 flattened_blocks: 0,
+                barrier: None,
                 afterwards: afterwards[script.below(4)],
             })),
         };

@@ -333,6 +333,7 @@ impl LyingHost {
         Commit {
             lost_entries: 0,
             flattened_blocks: 0,
+            barrier: credentials.demands.barriers.demanded(),
             after: credentials.volume.view.commit,
             mark,
             root: credentials.volume.view.root.clone(),

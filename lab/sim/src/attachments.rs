@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{self as control, AttachmentId};
-use stonework_map::{Access, Credentials, Incarnation, NodeKey, Petition};
+use stonework_map::{Access, Credentials, NodeKey};
 
 use crate::{NodeId, World, keys};
 
@@ -20,8 +20,6 @@ pub(crate) struct Attachment {
     pub has_been_missing: bool,
     /// Whether a manager has refused its host's claim.
     pub is_refused: bool,
-    /// The process that believes it has had a claim taken which no manager has seen.
-    unclaimed: Option<Incarnation>,
 }
 
 /// What a volume is attached as.
@@ -41,7 +39,6 @@ pub(crate) struct Attachments {
     pub are_shared: bool,
     /// The processes whose attachments have newer ones, and that are told nothing.
     pub stale: BTreeSet<NodeId>,
-    pub hides_claims: bool,
 }
 
 impl Attachments {
@@ -68,24 +65,6 @@ impl Attachments {
 
     pub fn note_listed(&mut self, listed: control::Attachment) {
         (self.all.entry(listed.id)).and_modify(|it| it.listed = listed);
-    }
-
-    /// What the manager gets of a petition.
-    pub fn screen(&mut self, id: AttachmentId, petition: Petition) -> Petition {
-        match petition {
-            Petition::Claim { incarnation, .. } if self.hides_claims => {
-                (self.all.entry(id)).and_modify(|it| it.unclaimed = Some(incarnation));
-                Petition::Refresh
-            }
-            petition => petition,
-        }
-    }
-
-    /// What a host gets of the manager's credentials.
-    pub fn as_told(&self, id: AttachmentId, mut credentials: Credentials) -> Credentials {
-        let claim = &mut credentials.demands.claim;
-        claim.incarnation = self.get(id).unclaimed.unwrap_or(claim.incarnation);
-        credentials
     }
 }
 
@@ -122,14 +101,13 @@ impl World {
         (self.admin(request(false))).or_else(|| may_force.then(|| self.admin(request(true)))?)?;
 
         let listed = self.manager()?.attachments_of(&node).pop()?;
-        let (id, is_present, is_refused, unclaimed) = (listed.id, true, false, None);
+        let (id, is_present, is_refused) = (listed.id, true, false);
         let attachment = Attachment {
             listed,
             key,
             is_present,
             has_been_missing: false,
             is_refused,
-            unclaimed,
         };
         self.attachments.borrow_mut().all.insert(id, attachment);
         Some(id)
@@ -141,8 +119,7 @@ impl World {
 
     /// What the leader would tell the attachment's host now.
     pub(crate) fn credentials_of(&self, id: AttachmentId) -> Option<Credentials> {
-        let credentials = self.manager()?.credentials_of(id)?;
-        Some(self.attachments.borrow().as_told(id, credentials))
+        self.manager()?.credentials_of(id)
     }
 
     /// Has the host claim its attachment, unless that has been refused before.

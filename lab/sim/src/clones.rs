@@ -147,7 +147,7 @@ impl World {
         }
         self.run_for(Duration::from_millis(10));
         match is_shared {
-            true => _ = self.join(stonework_volume::Role::Writer),
+            true => _ = self.join(stonework_volume::Role::Sharer),
             false => self.step(Action::Takeover, Duration::from_millis(10)),
         }
         Some(())

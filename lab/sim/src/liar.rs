@@ -49,7 +49,13 @@ impl Lie {
             (_, Self::Disown) => Err(Refusal::Revoked),
             (_, Self::Invent) if !request.id.is_multiple_of(3) => knowledge.invention(request),
             (Body::Shared { ask, .. }, _) => self.answer_sharer(ask, request.id, knowledge)?,
-            (Body::Append { .. } | Body::Confirm { .. } | Body::Propose(_), _) => Ok(Reply::Done),
+            (
+                Body::Append { .. }
+                | Body::Confirm { .. }
+                | Body::Current { .. }
+                | Body::Propose(_),
+                _,
+            ) => Ok(Reply::Done),
             (Body::Show, Self::Deny) => Ok(Reply::Done),
             (Body::Put { .. }, _) => Ok(knowledge.receipt(request)?),
             (Body::List { .. }, Self::Deny) => Ok(Reply::Entries(Vec::new())),

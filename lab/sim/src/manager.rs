@@ -111,7 +111,6 @@ pub(crate) enum Waiter {
 pub(crate) struct Petitioner {
     node: NodeId,
     id: PetitionId,
-    attachment: AttachmentId,
     is_refresh: bool,
     /// A passive manager still does for a sharer what that asks of the steward.
     review: Option<VolumeId>,
@@ -256,9 +255,7 @@ impl Manager {
                 let verdict = match response {
                     Ok(Reply::Credentials(signed)) => {
                         let credentials = signed.verify(&keys::manager().public());
-                        let credentials = credentials.expect("the manager has signed them");
-                        let attachments = self.attachments.borrow();
-                        Ok(attachments.as_told(petitioner.attachment, credentials))
+                        Ok(credentials.expect("the manager has signed them"))
                     }
                     Ok(reply) => panic!("a petition is answered with {reply:?}"),
                     Err(refusal) => Err(Error::from(refusal).declined()),
@@ -433,14 +430,13 @@ impl World {
         let waiter = Waiter::Petition(Petitioner {
             node,
             id,
-            attachment,
             is_refresh: matches!(petition, Petition::Refresh | Petition::RefreshSnapshot(_)),
             review: (is_for_steward && self.managers.overrides.is_passive).then_some(volume),
         });
         let request = Request::Node(NodeRequest::Petition {
             attachment,
             volume,
-            petition: self.attachments.borrow_mut().screen(attachment, petition),
+            petition,
         });
         let link = self.managers.new_link();
         self.with_manager(|manager| manager.handle_request(link, key, request, waiter));

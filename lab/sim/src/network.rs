@@ -121,7 +121,7 @@ impl Event {
             Self::Request { from, request, .. } => {
                 let site = match request.body {
                     Body::Append { .. } => Site::Append,
-                    Body::Confirm { .. } => Site::Confirm,
+                    Body::Confirm { .. } | Body::Current { .. } => Site::Confirm,
                     Body::List { .. } => Site::List,
                     Body::Fetch { .. } => Site::Fetch,
                     Body::Put { .. } => Site::Put,

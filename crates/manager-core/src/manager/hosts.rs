@@ -206,7 +206,7 @@ impl Manager {
                 let record = self.registry.volume(volume);
                 let is_readers_close = petition == Petition::Retire(record.log.id)
                     && !self.registry.attachments[&attachment].access.may_write();
-                if let Petition::Share | Petition::Retire(_) | Petition::Rest = petition
+                if let Petition::Share | Petition::Retire(_) | Petition::Barrier = petition
                     && !is_snapshots
                     && (!is_readers_close || self.records.allow_readers_close(record, now))
                 {
@@ -215,8 +215,10 @@ impl Manager {
                 }
                 // A snapshot's reader has no say in the volume.
                 // The sender of a `Retire` must hear at once that a manager runs, or it reads past its doubts.
-                let is_refresh =
-                    matches!(petition, Petition::Refresh | Petition::Retire(_)) || is_snapshots;
+                let is_refresh = matches!(
+                    petition,
+                    Petition::Refresh | Petition::Retire(_) | Petition::Barrier
+                ) || is_snapshots;
                 let is_commit = matches!(petition, Petition::Commit(_)) && !is_refresh;
                 let commit_at = is_commit.then_some(self.registry.volume(volume).revision);
                 let petition = (!is_refresh).then_some((attachment, petition));

@@ -23,7 +23,8 @@ pub(crate) const MAX_ATTACHMENTS: usize = 8192;
 #[derive(Default)]
 pub(super) struct VolumeAttachments {
     all: BTreeSet<AttachmentId>,
-    in_use: BTreeSet<AttachmentId>,
+    /// With the standby, and without those of snapshots.
+    readers: BTreeSet<AttachmentId>,
     writers: BTreeSet<AttachmentId>,
 }
 
@@ -78,37 +79,25 @@ impl Registry {
     }
 
     pub(crate) fn mode(&self, volume: VolumeId) -> Mode {
-        let index = self.volume_attachments.get(&volume);
-        let may_lack_sharers = || !self.is_current() && self.volume(volume).log.sharing.is_some();
-        match index.map_or((0, 0), |it| (it.in_use.len(), it.writers.len())) {
-            (0, _) => Mode::Sole,
-            (1, 1) if !may_lack_sharers() => Mode::Sole,
-            _ => self.writers_mode(volume).unwrap_or(Mode::SharedReads),
+        let Some(index) = self.volume_attachments.get(&volume) else {
+            return Mode::Sole;
+        };
+        let is_reader = |id: &AttachmentId| !self.attachments[id].is_standby;
+        match index.writers.first().map(|id| self.attachments[id].access) {
+            Some(Access::Shared) => Mode::Shared,
+            None if index.readers.iter().any(is_reader) => Mode::SharedReads,
+            _ => Mode::Sole,
         }
     }
 
-    /// The mode in which the steward leaves the volume. A writer that is left alone on a shared log
-    /// returns to sole mode by itself. Until it has heard of that, it must be able to go on without a manager.
-    pub(crate) fn stewards_mode(&self, volume: VolumeId) -> Mode {
-        let is_shared = self.state.volume(volume).log.sharing.is_some();
-        (self.writers_mode(volume).filter(|_| is_shared)).unwrap_or_else(|| self.mode(volume))
+    /// Whether the volume itself has a reader or a standby.
+    pub(crate) fn has_readers(&self, volume: VolumeId) -> bool {
+        (self.volume_attachments.get(&volume)).is_some_and(|it| !it.readers.is_empty())
     }
 
     /// How many attachments may write the volume.
     pub(crate) fn count_writers(&self, volume: VolumeId) -> usize {
         (self.volume_attachments.get(&volume)).map_or(0, |it| it.writers.len())
-    }
-
-    /// The shared mode that the volume's writers need, if it has any.
-    fn writers_mode(&self, volume: VolumeId) -> Option<Mode> {
-        let writer = self.volume_attachments.get(&volume)?.writers.first()?;
-        let has_written_alone =
-            self.count_writers(volume) == 1 && self.volume(volume).last_writer != Incarnation(0);
-        Some(match self.attachments[writer].access {
-            Access::Exclusive => Mode::Watched,
-            _ if has_written_alone => Mode::Watched,
-            _ => Mode::Shared,
-        })
     }
 
     /// Whether the attachment is one of this volume, and of the node that has this key now.
@@ -157,9 +146,8 @@ impl Registry {
         let (key, may_write) = (self.nodes[&entry.node].key, entry.access.may_write());
         let mut credentials = self.credentials(entry.volume);
         credentials.demands.claim = entry.claim;
-        credentials.demands.mode = self.mode(entry.volume);
         let (volume, pin) = (&credentials.volume, entry.snapshot);
-        if credentials.demands.mode != Mode::Sole || volume.log.sharing.is_some() || pin.is_some() {
+        if entry.access != Access::Exclusive || volume.log.sharing.is_some() {
             let grant = grant(volume, id, key, may_write);
             credentials.grant = Some(self.sign(Grant { pin, ..grant }));
         }
@@ -177,14 +165,6 @@ impl Registry {
         entry.ended_attachments.push(id);
         entry.needs_fence |=
             access.may_write() && !stonework_mutant::mutant!(detaches_without_close);
-    }
-
-    /// A standby's holder must share the volume for as long as the standby is being read.
-    pub(crate) fn note_use(&mut self, id: AttachmentId, is_in_use: bool) {
-        let entry = self.state.attachments[&id].clone();
-        if entry.is_standby && entry.is_in_use != is_in_use {
-            self.set_attachment(id, Some(AttachmentEntry { is_in_use, ..entry }));
-        }
     }
 
     /// The caller proposes the record that voids the last process, if there was one.
@@ -294,8 +274,10 @@ impl Registry {
         let entry = &self.state.attachments[&id];
         let index = self.volume_attachments.entry(entry.volume).or_default();
         index.all.insert(id);
-        index.in_use.extend(entry.is_in_use.then_some(id));
-        index.writers.extend(entry.access.may_write().then_some(id));
+        match entry.access.may_write() {
+            true => _ = index.writers.insert(id),
+            false => index.readers.extend(entry.snapshot.is_none().then_some(id)),
+        }
         let own = self.node_attachments.entry(entry.node.clone());
         own.or_default().insert(id);
     }
@@ -336,10 +318,10 @@ impl Registry {
     fn set_attachment(&mut self, id: AttachmentId, entry: Option<AttachmentEntry>) {
         let either = entry.as_ref().or(self.state.attachments.get(&id));
         let AttachmentEntry { volume, node, .. } = either.expect("it is old or new").clone();
-        let mode = self.mode(volume);
+        let (mode, had_readers) = (self.mode(volume), self.has_readers(volume));
 
         let index = self.volume_attachments.entry(volume).or_default();
-        for set in [&mut index.all, &mut index.in_use, &mut index.writers] {
+        for set in [&mut index.all, &mut index.readers, &mut index.writers] {
             set.remove(&id);
         }
         if index.all.is_empty() {
@@ -356,7 +338,7 @@ impl Registry {
         } else {
             self.state.attachments.remove(&id);
         }
-        if self.mode(volume) != mode {
+        if (self.mode(volume), self.has_readers(volume)) != (mode, had_readers) {
             self.tell_attached(volume);
         }
     }

@@ -12,6 +12,7 @@
 
 mod applied;
 mod attachments;
+mod barriers;
 mod checksum;
 mod clones;
 mod doubts;
@@ -37,6 +38,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Deref;
 
 use stonework_control::{AttachmentId, Refusal, RefusalKind, Role};
+use stonework_ledger::BarrierBook;
 use stonework_map::{
     GroupId, NodeKey, PinId, PublicKey, Record, ServerId, Signed, Verified, Volume, VolumeId,
 };
@@ -116,6 +118,8 @@ pub struct Registry {
     grown: BTreeSet<VolumeId>,
     /// See [`Self::set_entropy`].
     entropy: [u8; 32],
+    /// The volumes whose readers have asked for a barrier in this term.
+    barrier_books: BTreeMap<VolumeId, BarrierBook>,
 }
 
 /// There is no `DerefMut`, so the tables can be read from outside and cannot be changed.
@@ -173,6 +177,7 @@ impl Registry {
             agreeing_servers: BTreeSet::new(),
             strays: BTreeMap::new(),
             grown: BTreeSet::new(),
+            barrier_books: BTreeMap::new(),
             unsaved_standings: BTreeSet::new(),
             state,
             key,

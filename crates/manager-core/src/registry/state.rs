@@ -408,7 +408,7 @@ pub(crate) struct AttachmentEntry {
     pub(crate) access: Access,
     /// It only reads for now, and may take the volume over.
     pub(crate) is_standby: bool,
-    /// False for a snapshot, and for a standby that is not being read.
+    /// Nothing reads this. It only keeps its place in the row.
     pub(crate) is_in_use: bool,
     pub(crate) claim: stonework_map::Claim,
 }

@@ -66,6 +66,7 @@ impl Registry {
         self.unchecked.clone_from(&self.kept_volumes);
         self.inherited_epochs.clone_from(&self.kept_volumes);
         self.agreeing_servers.clear();
+        self.barrier_books.clear();
         self.strays.retain(|_, it| it.is_deleted);
     }
 

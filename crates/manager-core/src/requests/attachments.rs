@@ -181,7 +181,7 @@ pub(crate) fn take_over(registry: &mut Registry, id: AttachmentId) -> Result<(),
     Ok(())
 }
 
-/// Notes what a sharer's petition wants of the others: of the holder, or of the steward.
+/// Notes what a sharer's or a reader's petition wants of the others: of the holder, or of the steward.
 pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition: &Petition) {
     let AttachmentEntry {
         volume, ref node, ..
@@ -192,8 +192,7 @@ pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition:
         Petition::Share if record.is_used_by(&registry.nodes[node].key) => {
             registry.want_fence(volume)
         }
-        Petition::Share => registry.note_use(id, true),
-        Petition::Rest => registry.note_use(id, false),
+        Petition::Barrier => registry.ask_for_barrier(volume),
         Petition::Retire(log) if record.is_shared() && record.log.id == log => {
             registry.want_new_log(volume)
         }

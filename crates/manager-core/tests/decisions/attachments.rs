@@ -1,11 +1,10 @@
 //! Who may write, and who closes the log of a writer that has lost that right.
 
 use stonework_control::message::{AdminRequest, NodeRequest, PETITION_WAIT, Reply, Request};
-use stonework_control::{Health, RefusalKind, Role};
+use stonework_control::{Health, RefusalKind};
 use stonework_map::{Access, Grants, Incarnation, Limits, Mode, Petition};
 use stonework_volume::{Error, Holder};
 
-use crate::pins_on_full_disks::request;
 use crate::world::*;
 
 #[test]
@@ -48,7 +47,7 @@ fn attaching_again_changes_nothing_and_with_force_fences_the_same_host() {
 }
 
 #[test]
-fn a_standby_gets_a_grant_only_by_reading_and_the_volume_only_by_taking_it_over() {
+fn a_standby_gets_the_volume_only_by_taking_it_over() {
     let mut world = World::with_volume(6);
     let (volume, node, force) = ("v".into(), "b".into(), false);
     let before = world.record("v");
@@ -66,11 +65,12 @@ fn a_standby_gets_a_grant_only_by_reading_and_the_volume_only_by_taking_it_over(
     assert_eq!(world.record("v").generation, before.generation);
     assert_eq!(world.credentials("v").demands.mode, Mode::Sole);
 
-    // This holder does not comply, so the steward shares the volume.
-    world.petition(B, &standby, Petition::Share).unwrap();
-    assert_eq!(world.credentials("v").demands.mode, Mode::Watched);
+    // This holder does not commit, so the steward closes its log.
     world.kill_host(A);
-    world.run_until(|world| world.record("v").is_shared());
+    world.petition(B, &standby, Petition::Share).unwrap();
+    world.petition(B, &standby, Petition::Barrier).unwrap();
+    assert_eq!(world.credentials("v").demands.mode, Mode::Sole);
+    world.run_until(|world| world.record("v").is_idle());
 
     let holder = world.find(A, "v").unwrap().attachment;
     let (attachment, volume) = (standby.id, standby.volume);
@@ -410,9 +410,9 @@ fn a_holder_that_keeps_opening_does_not_hold_up_a_detach_beside_slow_disks() {
         })
         .unwrap();
     let reader = world.find(B, "v").unwrap().attachment;
-    world.petition(B, &reader, Petition::Share).unwrap();
     world.kill_host(A);
-    world.run_until(|world| world.record("v").is_shared());
+    world.petition(B, &reader, Petition::Barrier).unwrap();
+    world.run_until(|world| world.record("v").is_idle());
     let own = world.find(A, "v").unwrap().attachment;
     (world.servers.iter_mut()).for_each(|server| server.disk_delay = 3 * SECOND / 2);
     let (volume, node) = ("v".into(), Some("b".into()));
@@ -428,23 +428,6 @@ fn a_holder_that_keeps_opening_does_not_hold_up_a_detach_beside_slow_disks() {
         }
         assert!(world.now < end, "the command has waited for a minute");
     }
-}
-
-#[test]
-fn a_reader_does_not_wait_out_the_grace_of_a_holder_that_cannot_share() {
-    let mut world = World::with_volume(6);
-    world.commit(A, "v");
-    world.run(HOLDER_GRACE);
-    world.hosts[A].is_deaf = true;
-    let reader = AdminRequest::Attach {
-        volume: "v".into(),
-        node: "b".into(),
-        access: Access::ReadOnly,
-        force: false,
-    };
-    world.admin(reader).unwrap();
-    world.run(35 * SECOND);
-    assert!(world.record("v").is_shared());
 }
 
 #[test]
@@ -474,11 +457,11 @@ fn a_small_volumes_log_has_room_for_an_entry_of_each_of_its_writers() {
 }
 
 #[test]
-fn a_last_sharer_does_not_wait_out_the_grace_of_an_opening_that_it_has_given_up() {
+fn not_even_a_last_sharer_may_open_the_volume() {
     let mut world = World::new(6);
     world.create("v", MIB).unwrap();
     [A, B].into_iter().for_each(|host| world.share(host, "v"));
-    world.run(SECOND);
+    world.await_handle(A, "v");
     world.hosts[A].is_deaf = true;
     let (volume, node) = ("v".into(), Some("b".into()));
     world.admin(AdminRequest::Detach { volume, node }).unwrap();
@@ -488,10 +471,7 @@ fn a_last_sharer_does_not_wait_out_the_grace_of_an_opening_that_it_has_given_up(
     let own = world.find(A, "v").unwrap().attachment;
     let (incarnation, after) = (Incarnation(7), world.record("v").generation);
     (world.petition(A, &own, Petition::Open { incarnation, after })).unwrap();
-    assert!(world.record("v").log.is_fenced);
-    world.petition(A, &own, Petition::Share).unwrap();
-    world.run(3 * SECOND);
-    assert!(world.record("v").is_shared());
+    assert!(world.record("v").is_shared() && world.record("v").generation == after);
 }
 
 #[test]
@@ -506,37 +486,6 @@ fn a_late_petition_to_share_costs_its_node_no_write_as_the_holder() {
     world.wait_for(write).unwrap();
     assert_eq!(world.read(A, "v", 0), Ok(1));
     assert_eq!(world.read(A, "v", 4096), Ok(2));
-}
-
-#[test]
-fn a_lone_sharer_may_repeat_its_writes_beside_a_reader_but_not_after_a_second_writers() {
-    let mut world = World::with_volume(6);
-    let last_writer_after_write = |world: &mut World, host| {
-        let write = world.request(host, "v", request(0..1, 2));
-        world.wait_for(write).unwrap();
-        world.record("v").last_writer
-    };
-    world.detach("v");
-    world.share(A, "v");
-    let alone = last_writer_after_write(&mut world, A);
-
-    let (name, key, role) = ("c".into(), key("c").public(), Role::Gateway);
-    world
-        .admin(AdminRequest::AddNode { name, key, role })
-        .unwrap();
-    let reader = AdminRequest::Attach {
-        volume: "v".into(),
-        node: "c".into(),
-        access: Access::ReadOnly,
-        force: false,
-    };
-    world.admin(reader).unwrap();
-    world.run_until(|world| world.record("v").is_shared());
-    assert_eq!(last_writer_after_write(&mut world, A), alone);
-
-    world.hosts[A].is_cut_off = true;
-    world.share(B, "v");
-    assert_eq!(last_writer_after_write(&mut world, B), Incarnation(0));
 }
 
 #[test]

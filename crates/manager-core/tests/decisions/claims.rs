@@ -89,8 +89,9 @@ fn a_recovering_manager_lets_no_sharer_take_the_volume_for_itself() {
     write(&mut world, B);
 
     world.resume(false).unwrap();
-    world.run_until(|world| world.credentials("v").demands.mode == Mode::Sole);
+    world.run(10 * SECOND);
     write(&mut world, A);
+    assert_eq!(world.credentials("v").demands.mode, Mode::Shared);
 }
 
 #[test]

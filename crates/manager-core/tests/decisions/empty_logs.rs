@@ -128,7 +128,7 @@ fn a_writer_that_comes_and_goes_beside_two_dead_servers_leaves_the_volume_readab
     for is_writer in [true, false, true, true] {
         world.detach("v");
         match is_writer {
-            true => world.share(B, "v"),
+            true => world.hold(B, "v"),
             false => world.open_reader(B, "v"),
         }
         check(&mut world);
@@ -145,6 +145,19 @@ fn a_writer_that_comes_and_goes_beside_two_dead_servers_leaves_the_volume_readab
 }
 
 #[test]
+fn a_sharer_that_comes_and_goes_beside_two_dead_servers_reads_the_volume() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    for _ in 0..2 {
+        world.detach("v");
+        world.share(B, "v");
+        check(&mut world);
+    }
+}
+
+#[test]
 fn a_rollback_that_two_dead_servers_would_hold_up_is_refused_and_the_volume_stays_readable() {
     for (is_writer, has_restarted) in [(true, false), (false, false), (true, true)] {
         let mut world = World::with_volume(6);
@@ -155,7 +168,7 @@ fn a_rollback_that_two_dead_servers_would_hold_up_is_refused_and_the_volume_stay
         (0..2).for_each(|index| world.kill(index));
         let visit = |world: &mut World, byte| {
             match is_writer {
-                true => world.share(B, "v"),
+                true => world.hold(B, "v"),
                 false => world.open_reader(B, "v"),
             }
             crate::clones::check(world, B, "v", &[byte]);
@@ -183,7 +196,7 @@ fn with_a_writer_that_only_reads() -> World {
     world.detach("v");
     world.wait_ok();
     (0..2).for_each(|index| world.kill(index));
-    world.share(B, "v");
+    world.hold(B, "v");
     check(&mut world);
     world
 }
@@ -219,7 +232,7 @@ fn a_writer_that_finds_an_empty_log_fenced_takes_no_new_disk_for_a_member() {
     world.wipe(0);
     world.run(GRACE);
     assert!(world.record("v").log.is_fenced);
-    world.share(B, "v");
+    world.hold(B, "v");
     check_and_heal(&mut world);
 }
 
@@ -245,7 +258,7 @@ fn a_writer_that_comes_beside_a_reader_and_two_dead_servers_is_ready_to_read() {
     (0..2).for_each(|index| world.kill(index));
     world.open_reader(A, "v");
     crate::clones::check(&mut world, A, "v", &[1]);
-    world.share(B, "v");
+    world.hold(B, "v");
     world.await_handle(B, "v");
     check(&mut world);
 }
@@ -256,7 +269,7 @@ fn a_writer_reads_without_two_servers_that_the_manager_does_not_miss() {
     world.detach("v");
     world.wait_ok();
     (0..2).for_each(|index| world.servers[index].is_deaf = true);
-    world.share(B, "v");
+    world.hold(B, "v");
     check(&mut world);
 }
 
@@ -266,7 +279,7 @@ fn a_writer_does_not_open_on_the_word_of_a_manager_that_is_about_to_miss_two_ser
     world.detach("v");
     world.wait_ok();
     (0..2).for_each(|index| world.servers[index].is_deaf = true);
-    world.share(B, "v");
+    world.hold(B, "v");
     world.run(12 * SECOND);
     (0..2).for_each(|index| world.kill(index));
     check(&mut world);

@@ -153,6 +153,7 @@ fn no_report_or_petition_stops_the_manager_or_another_hosts_writes() {
         let commit = Commit {
             lost_entries: 0,
             flattened_blocks: 0,
+            barrier: None,
             after: record.view.commit,
             mark: Mark {
                 generation: record.generation,
@@ -225,6 +226,7 @@ fn a_loss_that_a_closer_reports_stays_in_the_status() {
         afterwards: Afterwards::Release,
         lost_entries: 2,
         flattened_blocks: 0,
+        barrier: None,
     };
     let attachment = world.find(A, "v").unwrap().attachment;
     world

@@ -1,7 +1,7 @@
 //! Grants and addresses that reach a session after newer news has.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
-use stonework_map::{Credentials, Petition, Signed};
+use stonework_map::{Credentials, Signed};
 use stonework_task::{Driver, Session};
 
 use crate::world::*;
@@ -41,9 +41,6 @@ fn a_takeovers_answer_counts_though_a_server_has_shown_a_later_record() {
     };
     world.admin(attach).unwrap();
     let standby = world.find(B, "v").unwrap().attachment;
-    world.petition(B, &standby, Petition::Share).unwrap();
-    world.kill_host(A);
-    world.run_until(|world| world.record("v").is_shared());
     let before = credentials_of(&mut world, B);
     let session = world.session(B, "v");
 
@@ -62,7 +59,7 @@ fn a_takeovers_answer_counts_though_a_server_has_shown_a_later_record() {
     session.update(answer.clone());
     session.update(before);
     let merged = session.credentials();
-    assert!(merged.grant.as_ref().unwrap().may_write);
+    assert!(!merged.demands.has_readers);
     assert_eq!(merged.demands, answer.demands);
     assert_eq!(merged.volume.revision, answer.volume.revision + 1);
 }

@@ -7,6 +7,7 @@ use stonework_map::{Access, Afterwards, Petition};
 use stonework_volume as volume;
 use stonework_wire::Sectors;
 
+use crate::followers::ask_for_barrier;
 use crate::neighbours::{
     ALL_ROOM, commit, open, petition, small_world, world_with_litter_before_a_rebuild,
 };
@@ -155,11 +156,23 @@ fn a_reader_is_let_in_beside_a_holder_that_only_renews_its_log() {
     let mut world = world_with_a_lying_holder();
     attach_as(&mut world, "b", Access::ReadOnly);
 
+    ask_for_barrier(&mut world);
+
     keep_renewing_the_log(&mut world);
-    assert!(
-        world.record("v").is_shared(),
-        "the reader is still shut out"
-    );
+    let barriers = world.credentials("v").demands.barriers;
+    assert_eq!(barriers.passed, 1, "the reader is still shut out");
+}
+
+#[test]
+fn a_reader_is_let_in_beside_a_holder_that_only_releases_and_opens() {
+    let mut world = world_with_a_lying_holder();
+    attach_as(&mut world, "b", Access::ReadOnly);
+    ask_for_barrier(&mut world);
+
+    commit(&mut world, "v", Vec::new(), Afterwards::Release);
+    open(&mut world, "v");
+    let barriers = world.credentials("v").demands.barriers;
+    assert_eq!(barriers.passed, 1, "the reader is still shut out");
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod extremes;
 mod failed_changes;
 mod faults;
 mod first_engine;
+mod followers;
 mod forked_groups;
 mod full_clusters;
 mod histories;

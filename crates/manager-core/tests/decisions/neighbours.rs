@@ -94,7 +94,13 @@ fn a_close_for_sharers_gives_the_closers_reserve_back() {
     fill_the_cluster(&mut world);
     log_and_litter(&mut world, "v", 1);
 
-    world.detach("v");
+    let sharer = stonework_control::message::AdminRequest::Attach {
+        volume: "v".into(),
+        node: "b".into(),
+        access: stonework_map::Access::Shared,
+        force: true,
+    };
+    world.admin(sharer).unwrap();
     (A..=B).for_each(|host| world.share(host, "v"));
     world.run(HOLDER_GRACE);
     assert!(world.record("v").is_shared());
@@ -239,6 +245,7 @@ pub fn commit(world: &mut World, name: &str, root: Vec<u8>, afterwards: Afterwar
         afterwards,
         lost_entries: 0,
         flattened_blocks: 0,
+        barrier: None,
     };
     petition(world, name, Petition::Commit(commit.into()));
     assert_ne!(world.record(name).view.commit, record.view.commit);

@@ -322,7 +322,7 @@ fn an_abandoned_entry_does_not_land_on_a_survivors_write_without_the_manager() {
 fn a_halted_write_does_not_begin_though_its_host_holds_the_volume() {
     let mut world = World::new(6);
     world.create("v", 4 * MIB).unwrap();
-    world.share(A, "v");
+    world.hold(A, "v");
     change(&mut world, 0..1, 1).unwrap();
     assert!(!world.record("v").is_shared());
     let [suspended, abandoned] = [(); 2].map(|()| Progress::default());

@@ -528,5 +528,6 @@ fn empty_commit(record: &Volume, number: u64, afterwards: Afterwards) -> Commit 
         afterwards,
         lost_entries: 0,
         flattened_blocks: 0,
+        barrier: None,
     }
 }

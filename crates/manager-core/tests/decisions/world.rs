@@ -758,7 +758,12 @@ impl World {
 
     /// Attaches the volume for one of several writers, and starts a handle.
     pub fn share(&mut self, index: usize, name: &str) {
-        self.start_handle(index, name, Access::Shared, volume::Role::Writer);
+        self.start_handle(index, name, Access::Shared, volume::Role::Sharer);
+    }
+
+    /// The same for the only writer.
+    pub fn hold(&mut self, index: usize, name: &str) {
+        self.start_handle(index, name, Access::Exclusive, volume::Role::Holder);
     }
 
     /// The same for a reader.

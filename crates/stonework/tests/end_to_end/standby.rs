@@ -32,18 +32,6 @@ fn open(cluster: &TestCluster, gateway: usize) -> std::io::Result<Disk> {
     connect(cluster.gateways()[gateway].address, VOLUME)
 }
 
-/// Whether a write at the first gateway takes the two rounds of shared mode.
-fn writes_as_a_sharer(cluster: &TestCluster, holder: &mut Disk) -> bool {
-    let counts = || {
-        ["gateway_shared_entries_total", "gateway_entries_total"]
-            .map(|name| gateway_metric(cluster, name))
-    };
-    let before = counts();
-    holder.write(2 * MIB, &[1; 4096]).unwrap();
-    eventually("the write is counted", || counts() != before);
-    counts()[0] > before[0]
-}
-
 fn holders(cluster: &TestCluster) -> Vec<(String, Access)> {
     let attachments = cluster
         .admin()
@@ -101,28 +89,21 @@ fn a_standby_sees_every_write_and_disturbs_nobody_until_it_writes() {
 }
 
 #[test]
-fn a_standby_slows_the_holder_only_while_it_is_read() {
+fn a_standby_that_is_read_leaves_a_busy_holder_its_log() {
     let (cluster, mut holder) = cluster();
     let load = Load::start(&cluster, 4 * MIB..20 * MIB);
-    let mut standby = stand_by(&cluster, 1);
     load.await_progress();
-    assert_eq!(
-        gateway_metric(&cluster, "gateway_shared_entries_total"),
-        0.0
-    );
+    let names = ["gateway_shared_logs_total", "gateway_openings_total"];
+    let counts = || names.map(|name| gateway_metric(&cluster, name));
+    let before = counts();
+    let mut standby = stand_by(&cluster, 1);
 
-    for byte in 1..=2 {
+    for byte in 1..=8 {
         holder.write(0, &[byte; 512]).unwrap();
         assert_eq!(standby.read(0, 512).unwrap(), [byte; 512]);
-        eventually("the holder shares the volume", || {
-            standby.read(0, 512).unwrap();
-            writes_as_a_sharer(&cluster, &mut holder)
-        });
-        eventually("the holder is alone again", || {
-            !writes_as_a_sharer(&cluster, &mut holder)
-        });
     }
     load.finish();
+    assert_eq!(counts(), before);
 }
 
 #[test]
@@ -133,21 +114,19 @@ fn the_first_write_waits_for_the_manager_and_fences_the_holder_for_good() {
     reader.read(0, 512).unwrap();
     holder.read(0, 512).unwrap();
     std::thread::scope(|scope| {
-        // Only a standby that is being read does without the manager.
-        let kill = scope.spawn(|| cluster.kill("manager").unwrap());
-        while !kill.is_finished() {
-            reader.read(0, 512).unwrap();
-        }
-
+        cluster.kill("manager").unwrap();
         let write = scope.spawn(|| standby.write(100, b"second"));
         std::thread::sleep(Duration::from_secs(1));
         assert!(!write.is_finished());
+        assert_eq!(reader.read(0, 100).unwrap(), [0; 100]);
+        // A standby does without the manager only while all of the holder's writes are committed.
         holder.write(0, &[7; 4096]).unwrap();
-        assert_eq!(reader.read(0, 4096).unwrap(), [7; 4096]);
+        let read = scope.spawn(|| reader.read(0, 100));
         // The holder is to hear nothing from the manager, so that only the servers can stop it.
         cluster.signal("gateway-0", Signal::STOP).unwrap();
         cluster.start(&["manager"]).unwrap();
         write.join().unwrap().unwrap();
+        assert_eq!(read.join().unwrap().unwrap(), [7; 100]);
     });
     cluster.kill("manager").unwrap();
     cluster.signal("gateway-0", Signal::CONT).unwrap();

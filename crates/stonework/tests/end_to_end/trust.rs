@@ -37,15 +37,15 @@ fn rights(key: &NodeKey, grant: Option<Signed<Grant>>, target: &Credentials) -> 
 #[test]
 fn only_a_tenant_with_its_own_grant_touches_a_volume() {
     let cluster = TestCluster::up("--servers 6 --size 64M");
-    let [holder] = tenants(&cluster, "held", ["exclusive"]);
-    let [owner, reader] = tenants(&cluster, "mine", ["exclusive", "read-only"]);
+    let [holder, follower] = tenants(&cluster, "held", ["exclusive", "read-only"]);
+    let [owner, reader] = tenants(&cluster, "mine", ["shared", "read-only"]);
     let [neighbour, _] = tenants(&cluster, "yours", ["shared", "read-only"]);
     let own_rights = |it: &Tenant| rights(&it.key, grant_of(&it.credentials), &it.credentials);
     assert_eq!(
         [&holder, &owner, &neighbour].map(own_rights),
         [(true, true); 3]
     );
-    assert_eq!(own_rights(&reader), (true, false));
+    assert_eq!([&reader, &follower].map(own_rights), [(true, false); 2]);
 
     for target in [&holder.credentials, &owner.credentials] {
         let grants = |key: &NodeKey| {

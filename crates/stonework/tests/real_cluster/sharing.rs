@@ -47,7 +47,7 @@ fn read_number(volume: &Volume, sector: usize) -> u64 {
 }
 
 #[test]
-fn a_holder_takes_any_bytes_beside_a_reader_and_gets_its_volume_back() {
+fn a_holder_takes_any_bytes_beside_a_reader() {
     let cluster = detached(4 * MIB);
     let (host, holder) = join(&cluster, "holder", Access::Exclusive);
     let mut model = vec![1; 40_000];
@@ -57,7 +57,7 @@ fn a_holder_takes_any_bytes_beside_a_reader_and_gets_its_volume_back() {
     assert_eq!(reader.write(0, vec![2; SECTOR]), Err(Error::ReadOnly));
 
     let mut random = rand::rngs::SmallRng::seed_from_u64(1);
-    for _ in 0..100 {
+    for turn in 0..100 {
         let most = [3, 700, 9000][random.random_range(0..3)];
         let (offset, length) = (random.random_range(0..30_000), random.random_range(0..most));
         let bytes = &mut model[offset..][..length];
@@ -68,7 +68,9 @@ fn a_holder_takes_any_bytes_beside_a_reader_and_gets_its_volume_back() {
             bytes.fill(0);
             holder.trim(offset as u64, length as u64).unwrap();
         }
-        assert!(reader.read(0, model.len()).unwrap() == model);
+        // Each of the reader's reads waits for a commit.
+        let host = if turn % 5 == 4 { &reader } else { &holder };
+        assert!(host.read(0, model.len()).unwrap() == model);
     }
 
     thread::scope(|scope| {
@@ -87,12 +89,11 @@ fn a_holder_takes_any_bytes_beside_a_reader_and_gets_its_volume_back() {
 
     detach(&cluster, "reader");
     eventually("the reader is shut out", || reader.read(0, 1).is_err());
-    eventually("it is alone", || holder.credentials().volume.user.is_some());
     assert!(holder.read(0, model.len()).unwrap() == model);
 }
 
 #[test]
-fn a_standby_leaves_the_holder_alone_until_it_reads_and_fences_it_by_writing() {
+fn a_standby_leaves_the_holder_alone_until_it_fences_it_by_writing() {
     let cluster = detached(4 * MIB);
     let (_, holder) = join(&cluster, "old", Access::Exclusive);
     holder.write(0, &b"first"[..]).unwrap();
@@ -106,7 +107,7 @@ fn a_standby_leaves_the_holder_alone_until_it_reads_and_fences_it_by_writing() {
     assert_eq!(holder.credentials().volume.generation, generation);
 
     assert_eq!(standby.read(0, 11).unwrap(), b"firstsecond"[..]);
-    assert!(standby.credentials().volume.log.sharing.is_some());
+    assert_eq!(standby.credentials().volume.generation, generation);
     holder.write(0, &b"third"[..]).unwrap();
     standby.write(5, &b"fourth"[..]).unwrap();
     assert_eq!(holder.write(0, vec![9; SECTOR]), Err(Error::Fenced));

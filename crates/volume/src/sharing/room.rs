@@ -5,7 +5,9 @@
 //! store in the quota that is left. There is no holder to clean either, so the closes do that.
 
 use stonework_index::{Cleaning, Prepared};
-use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Log, Petition, SharedRoom, Verified, Volume};
+use stonework_map::{
+    Afterwards, BLOCK_BYTES, Commit, Log, Mode, Petition, SharedRoom, Verified, Volume,
+};
 use stonework_segment::part_blocks;
 
 use crate::commit::Committer;
@@ -74,17 +76,6 @@ fn plan_cleaning(plan: &Plan, blocks: u64, free: u64, most: u64) -> Cleaning {
     }
 }
 
-/// Asks for the quota that a holder's first shared log needs. Its guest is paused, so it does not wait
-/// for other volumes to give space back.
-pub async fn ask(committer: &Committer, prepared: &Prepared) {
-    if let Some(plan) = Plan::new(committer, prepared.live_blocks, prepared.unpinned_blocks) {
-        let patience = committer.manager.tuning().patience;
-        (committer.session().context())
-            .timeout(patience, plan.ask(0))
-            .await;
-    }
-}
-
 /// Fills in the room of a commit that shares the volume.
 pub fn allot(committer: &Committer, commit: &mut Commit, prepared: &Prepared) {
     if let Afterwards::Share(room) = &mut commit.afterwards
@@ -106,7 +97,7 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn new(committer: &'a Committer, live_blocks: u64, unpinned_blocks: u64) -> Option<Self> {
         let credentials = committer.session().credentials();
-        credentials.demands.mode.has_shared_writes().then(|| Self {
+        (credentials.demands.mode == Mode::Shared).then(|| Self {
             committer,
             volume: credentials.volume.clone(),
             live_blocks: live_blocks.min(credentials.volume.blocks()),

@@ -14,7 +14,7 @@ use futures::lock::Mutex;
 use stonework_index::Stamp;
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{Lookout, SharedLog};
-use stonework_map::{BLOCK_BYTES, Declined, Grain, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_map::{BLOCK_BYTES, Declined, Grain, NodeKey, Petition, SECTOR_BYTES};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
@@ -70,10 +70,6 @@ pub struct Sharer {
     key: Arc<NodeKey>,
     answers: Window,
     log: RefCell<Option<SharedLog>>,
-    /// The logs that were made after this revision have no other writer.
-    pub alone_after: Cell<Option<u64>>,
-    /// The changes that have begun in a log, and of which it is not yet known whether they count.
-    unsettled: Cell<usize>,
     /// The blocks that this client has trimmed in the log, and what is notified of more.
     trimmed_blocks: Cell<u64>,
     trimmed: Signal,
@@ -83,25 +79,6 @@ pub struct Sharer {
     answered_petition: Mutex<u64>,
     pub seniority: Seniority,
     counters: RefCell<Counters>,
-}
-
-/// Counts one change as unsettled until it is dropped.
-struct Unsettled<'a>(&'a Sharer);
-
-impl<'a> Unsettled<'a> {
-    fn new(sharer: &'a Sharer) -> Self {
-        sharer.unsettled.update(|count| count + 1);
-        Self(sharer)
-    }
-}
-
-impl Drop for Unsettled<'_> {
-    fn drop(&mut self) {
-        self.0.unsettled.update(|count| count - 1);
-        if self.0.is_settled() && self.0.session().credentials().demands.mode == Mode::Sole {
-            self.0.changed().notify();
-        }
-    }
 }
 
 /// What a log has for a change.
@@ -123,8 +100,6 @@ impl Sharer {
             key,
             answers: resources.answers.clone(),
             log: RefCell::new(None),
-            alone_after: Cell::new(None),
-            unsettled: Cell::new(0),
             trimmed_blocks: Cell::new(0),
             trimmed: Signal::default(),
             petitions: Cell::new(0),
@@ -151,13 +126,8 @@ impl Sharer {
         }
     }
 
-    /// Whether no change needs a stamp any more, so that a holder's commit may discard those.
-    pub fn is_settled(&self) -> bool {
-        self.unsettled.get() == 0
-    }
-
     /// Finds one open log after the other, until it is dropped. It asks the manager only while the
-    /// watchdog knows of requests that wait, or the manager waits for this node.
+    /// watchdog knows of requests that wait.
     pub async fn run<Never>(&self, watchdog: &Watchdog) -> Never {
         let manager = &self.committer.manager;
         let mut futile_closes = manager.backoff();
@@ -172,7 +142,7 @@ impl Sharer {
             let ask = async {
                 let mut backoff = manager.backoff();
                 loop {
-                    first(watchdog.busy(), self.changed().until(|| self.is_awaited())).await;
+                    watchdog.busy().await;
                     manager.ask(Petition::Share).await;
                     backoff.pause().await;
                 }
@@ -182,9 +152,6 @@ impl Sharer {
             let log = SharedLog::within(self.session(), &self.answers);
             let last = self.log.replace(Some(log.clone()));
             last.as_ref().inspect(|last| log.follow(last));
-            if (self.alone_after.get()).is_some_and(|it| log.volume().log.id.0 > it) {
-                log.write_alone(last.as_ref());
-            }
             self.trimmed_blocks.set(0);
             self.counters.borrow_mut().shared_logs += 1;
             self.changed().notify();
@@ -194,8 +161,7 @@ impl Sharer {
                 futile_closes = manager.backoff();
             }
             let retire = async {
-                let is_wanted = first(self.has_trimmed_much(&log), self.predates_claim(&log));
-                first(log.until_close_is_needed(), is_wanted).await;
+                first(log.until_close_is_needed(), self.has_trimmed_much(&log)).await;
                 if log.entry_sectors() == 0 {
                     futile_closes.pause().await;
                 }
@@ -210,17 +176,6 @@ impl Sharer {
             };
             first(self.closed(&log), retire).await;
         }
-    }
-
-    /// Ends if an exclusive writer is to stay in a log that may have entries which it does not know. It could not
-    /// read that log without a quorum.
-    async fn predates_claim(&self, log: &SharedLog) {
-        let is_older = || {
-            (self.alone_after.get()).is_some_and(|it| log.volume().log.id.0 <= it)
-                && log.entry_sectors() > 0
-                && self.session().credentials().demands.mode == Mode::Watched
-        };
-        self.changed().until(is_older).await;
     }
 
     /// Ends when a holder would commit for its trims. Only a close gives their space back, and other
@@ -301,9 +256,6 @@ impl Sharer {
         rank: &Rank<'_>,
         progress: &Progress,
     ) -> Result<Vec<Change>, Error> {
-        // A holder that began during the first round would discard the stamps that the second needs.
-        let _unsettled = (!mutant!(settles_from_second_round)).then(|| Unsettled::new(self));
-
         if let units @ [_, _, ..] = &*cut_costly_trim(log, &change) {
             return Ok(units.to_vec());
         }
@@ -333,7 +285,6 @@ impl Sharer {
         };
 
         progress.pass_gate()?;
-        mutant!(settles_from_second_round => let _unsettled = Some(Unsettled::new(self)));
         let (pieces, rest) = cut(log, &change);
         self.counters.borrow_mut().shared_entries += pieces.len() as u64;
         let stamp = Stamp {
@@ -588,12 +539,6 @@ impl Sharer {
         }
         found.remove_through(&(end..u64::MAX), u64::MAX);
         found
-    }
-
-    /// Whether an opening has taken effect that this node has given up, so that nobody will share the volume.
-    fn is_awaited(&self) -> bool {
-        let credentials = self.session().credentials();
-        credentials.demands.mode != Mode::Sole && credentials.volume.is_used_by(&self.key.public())
     }
 
     fn is_open(&self, log: &SharedLog) -> bool {

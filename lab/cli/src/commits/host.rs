@@ -124,6 +124,7 @@ impl Host {
             },
             lost_entries: 0,
             flattened_blocks: 0,
+            barrier: None,
         }
     }
 

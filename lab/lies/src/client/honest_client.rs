@@ -19,17 +19,26 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const HEAD_START: Duration = Duration::from_millis(100);
 const FENCE_POLL: Duration = Duration::from_millis(5);
 
-/// A correct client with a shared attachment. Its calls block.
+/// A correct client. Its calls block.
 pub struct HonestClient {
     volume: Volume,
     node: Node,
 }
 
 impl HonestClient {
-    /// Registers the node `name`, attaches `volume` to it, and opens that.
+    /// Registers the node `name`, attaches `volume` to it as a sharer, and opens that.
     pub fn join(target: &Target, name: &str, volume: &str) -> Result<Self> {
+        Self::open(target, name, volume, Access::Shared)
+    }
+
+    /// The same, as the only writer.
+    pub fn hold(target: &Target, name: &str, volume: &str) -> Result<Self> {
+        Self::open(target, name, volume, Access::Exclusive)
+    }
+
+    fn open(target: &Target, name: &str, volume: &str, access: Access) -> Result<Self> {
         let config = target.add_client(name)?;
-        (target.admin()?).attach(volume, name, Access::Shared, false)?;
+        (target.admin()?).attach(volume, name, access, false)?;
         let node = Node::new(
             &Runtime::new()?,
             load_key(&config.key_file)?,

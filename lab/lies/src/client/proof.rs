@@ -174,7 +174,10 @@ fn prove_on(
     seed: u64,
 ) -> Result<Proof> {
     let (mut rng, witness) = (ChaCha8Rng::seed_from_u64(!seed), format!("witness-{mode}"));
-    let mut honest = HonestClient::join(target, &witness, volume)?;
+    let mut honest = match mode.is_holder() {
+        true => HonestClient::hold(target, &witness, volume)?,
+        false => HonestClient::join(target, &witness, volume)?,
+    };
     let block_len = target.block_bytes as usize;
     let [before, first, second, after] = [(); 4].map(|()| random_bytes(&mut rng, block_len));
 
@@ -210,7 +213,7 @@ fn prove_on(
     let (report, neighbour) = if mode.is_holder() {
         drop(honest);
         on_new_volume(target, &format!("beside-{mode}"), |other| {
-            attack_beside(target, &plan, HonestClient::join(target, &witness, other)?)
+            attack_beside(target, &plan, HonestClient::hold(target, &witness, other)?)
         })?
     } else {
         attack_beside(target, &plan, honest)?
@@ -242,7 +245,7 @@ fn prove_on(
     }
 
     target.admin()?.detach(volume, None)?;
-    let join = || HonestClient::join(target, &witness, volume);
+    let join = || HonestClient::hold(target, &witness, volume);
     let mut honest = join()?;
     honest.await_record(|record| record.log.sharing.is_none() && !record.log.is_fenced)?;
     let sets = late_sets(&honest.credentials(), &mut rng);

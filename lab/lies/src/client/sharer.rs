@@ -63,7 +63,8 @@ impl<'a> Sharer<'a> {
         let next = |Credentials {
                         volume, demands, ..
                     }: &Credentials| {
-            let lacks_room = volume.log.quota_bytes == 0 && demands.mode.has_shared_writes();
+            let lacks_room =
+                volume.log.quota_bytes == 0 && demands.mode == stonework_map::Mode::Shared;
             if !volume.is_shared() {
                 Some(Petition::Share)
             } else if lacks_room || demands.retire == Some(volume.log.id) {

@@ -15,8 +15,9 @@ FULL = b"a" * BLOCK
 ZEROED = FULL[:START] + bytes(END - START) + FULL[END:]
 
 
-def write(writer: Nbd) -> None:
-    for _ in range(100):
+def write(writer: Nbd, reads: list[bytes]) -> None:
+    """Each read waits for a commit, and so finds the block at one moment of many."""
+    while len(reads) < 20 or ZEROED not in reads and len(reads) < 100:
         writer.s.sendall(writer.head(ZERO, START, END - START))
         assert not writer.reply()[0]
         assert not writer.write(0, FULL)
@@ -27,13 +28,13 @@ def main() -> None:
         writer = Nbd(c.volume("v", "16M"))
         assert not writer.write(0, FULL)
         reader = Nbd(c.attach("v", 1, "--mode", "read-only"))
-        seen = {reader.read(0, BLOCK)}
-        writing = pool.submit(write, writer)
+        seen = [reader.read(0, BLOCK)]
+        writing = pool.submit(write, writer, seen)
         while not writing.done():
-            seen.add(reader.read(0, BLOCK))
+            seen.append(reader.read(0, BLOCK))
         writing.result()
         assert ZEROED in seen
-        torn = sorted(block.count(0) for block in seen - {FULL, ZEROED})
+        torn = sorted(block.count(0) for block in set(seen) - {FULL, ZEROED})
         verdict(torn, f"reads of one block show {torn} of a request's {END - START} zeros")
 
 

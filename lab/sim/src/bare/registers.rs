@@ -127,10 +127,8 @@ pub fn close_under_a_write(run: &mut Run) {
     if run.one_in(2) {
         close(run);
     } else {
-        run.story.world.hide_claims();
-        let twin = run.story.world.start_twin(writer);
-        run.story.detach(other);
-        run.story.read(twin.expect("a manager is up"), 0);
+        let holder = run.story.join(Role::Holder);
+        run.story.read(holder, 0);
         [other] = run.story.writers();
     }
     run.outwait();
@@ -143,7 +141,7 @@ pub fn close_under_a_write(run: &mut Run) {
 /// A sharer is told nothing of the next log, and then reaches only some of its old one.
 pub fn go_on_in_a_closed_log(run: &mut Run) {
     run.keep_logs_from_the_group();
-    let role = run.pick([Role::Reader, Role::Writer]);
+    let role = run.pick([Role::Reader, Role::Sharer]);
     let [old, _] = [(); 2].map(|()| run.story.join(role));
     run.story.ready(old);
     run.story.read(old, 0);
@@ -153,7 +151,7 @@ pub fn go_on_in_a_closed_log(run: &mut Run) {
     let stragglers = run.back();
     run.story.cut_off(stragglers.clone());
     run.story.place_logs_on(run.other_half());
-    let new = run.story.world.join(Role::Writer).expect("a manager is up");
+    let new = run.story.world.join(Role::Sharer).expect("a manager is up");
     for _ in 0..run.rng.random_range(1..4) {
         run.story.step(Action::Reclose);
         run.story.write(new, 0);
@@ -161,7 +159,7 @@ pub fn go_on_in_a_closed_log(run: &mut Run) {
     }
 
     run.maybe_isolate(stragglers);
-    match role == Role::Writer && run.one_in(2) {
+    match role == Role::Sharer && run.one_in(2) {
         true => run.change(old),
         false => _ = run.story.read(old, 0),
     }
@@ -177,7 +175,7 @@ pub fn share_with_a_liar(run: &mut Run) {
         }
     }
 
-    let liar = run.story.join_lying(Role::Writer);
+    let liar = run.story.join_lying(Role::Sharer);
     let count = run.pick([3, 4, 4, 5, 6, 6]);
     let reached = run.line[..count].concat();
     let junk = run.pick([0, 0, 1]);
@@ -209,7 +207,7 @@ pub fn share_with_a_liar(run: &mut Run) {
 pub fn write_after_a_leap(run: &mut Run) {
     let [writer, reader] = writers(run);
     run.miss(None, Site::Append, Run::back);
-    let liar = run.story.join_lying(Role::Writer);
+    let liar = run.story.join_lying(Role::Sharer);
     for server in run.line.concat() {
         run.story.world.advance_clock(ServerId(server));
     }

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stonework_control::AttachmentId;
+use stonework_control::message::AdminRequest;
 use stonework_map::{Access, ServerId};
 use stonework_task::Session;
 use stonework_volume::{Error, Handle, Resources, Role};
@@ -35,10 +36,24 @@ impl World {
         self.start_handle(id)
     }
 
-    /// Like [`World::join`], for the only writer that the volume will have.
-    pub fn join_exclusively(&mut self) -> Option<NodeId> {
-        let id = self.add_attachment(Kind::Plain(Access::Exclusive))?;
-        self.start_handle(id)
+    /// Has a standby take the volume over, as its guest's first write does. The holder is detached.
+    pub fn promote(&mut self, node: NodeId) -> Option<()> {
+        let (handle, attachment) = (self.handle_of(node)?, self.attachment_of(node)?);
+        let standby = Some(attachment.listed).filter(|it| it.is_standby)?;
+        self.resume()?;
+        self.admin(AdminRequest::Attach {
+            volume: self.volume_name(),
+            node: standby.proof.node.clone(),
+            access: Access::Exclusive,
+            force: true,
+        })?;
+        let listed = self.manager()?.attachments_of(&standby.proof.node).pop()?;
+        self.attachments.borrow_mut().note_listed(listed);
+        let credentials = self.credentials_of(standby.id)?;
+        self.turn(node, |_| {
+            handle.update(credentials);
+            handle.take_over();
+        })
     }
 
     /// Like [`World::join`], for a host that does nothing but what [`World::write_falsely`] says.
@@ -57,11 +72,6 @@ impl World {
         let twin = self.start_handle(self.attachment_of(node)?.listed.id)?;
         self.attachments.borrow_mut().stale.insert(node);
         Some(twin)
-    }
-
-    /// From now on no process learns of a later one's claim, which a liar with its key need not make.
-    pub fn hide_claims(&mut self) {
-        self.attachments.borrow_mut().hides_claims = true;
     }
 
     /// Kills a host's handle, and starts another for its attachment.
@@ -161,14 +171,12 @@ impl World {
         let role = match listed.access {
             _ if listed.is_standby => Role::Standby,
             Access::ReadOnly => Role::Reader,
-            Access::Exclusive | Access::Shared => Role::Writer,
+            Access::Exclusive => Role::Holder,
+            Access::Shared => Role::Sharer,
         };
         Some(self.start_sharer(id, |context| {
             let resources = Resources::new(context, setup.memory_bytes);
             let handle = Handle::start(&resources, setup.tuning, key, role, credentials);
-            if listed.access == Access::Exclusive {
-                handle.set_exclusive();
-            }
             Sharer::Correct(handle.into())
         }))
     }
@@ -193,7 +201,8 @@ impl World {
 
 fn kind_of(role: Role) -> Kind {
     match role {
-        Role::Writer => Kind::Plain(Access::Shared),
+        Role::Holder => Kind::Plain(Access::Exclusive),
+        Role::Sharer => Kind::Plain(Access::Shared),
         Role::Standby => Kind::Standby,
         Role::Reader | Role::Snapshot(_) => Kind::Plain(Access::ReadOnly),
     }

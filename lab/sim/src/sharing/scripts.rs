@@ -18,7 +18,8 @@ use crate::{Action, NodeId, Site, Violation, World};
 /// The seeds from this one on share the volume.
 pub const FIRST_SHARED_SEED: u64 = 1_000_000_000_000;
 
-/// The aimed scripts, each with its name. Every run begins with one writer.
+/// The aimed scripts, each with its name. Every run begins with one writer, which is a sharer if the first step
+/// attaches another.
 #[rustfmt::skip]
 pub const SHARED_SCRIPTS: &[(&str, &str)] = &[
     ("sharers", "Join Write Write@Append Read Read Go Read"),
@@ -35,7 +36,7 @@ pub const SHARED_SCRIPTS: &[(&str, &str)] = &[
     ("deposed-sharer", "Join Join Write Leave Write Reclose Write OldRead OldWrite Read"),
     ("narrowing", "Watch Write@Append Narrow Read Write Wait Go Read Join Write Read"),
     ("narrowing-answer", "Join Write@Answer Read Write Read Narrow Reclose Go Read Write Read"),
-    ("migration", "Write Large Stand Write Read Write@Append Read Go Leave Read Join Write Read"),
+    ("holder-to-sharers", "Write Large Stand Write Read Write@Append Read Go Leave Read Join Write Read"),
     ("export", "Write Large Leave Watch Read Status Join Write Read Status Leave Read"),
     ("lying-sharer", "JoinLiar Write Lie Read Lie Lie Read Read Write Wait Read Reclose Read"),
     ("junk-seal", "JoinLiar Write Lie Read Lie Wait Read Read"),
@@ -47,14 +48,24 @@ pub const SHARED_SCRIPTS: &[(&str, &str)] = &[
     ("restore", "Backup Join Write Reclose Restore Write Leave Restore Write Read OldRead"),
     ("restarted-sharer", "Join Write@Append Crash Read Write Go Read Narrow Crash Read"),
     ("watched-holder", "Write@Append Watch Reclose Read Go Read Write Crash Read Write Read"),
-    ("resting-standby", "Write Stand Read Read Write@Append Read Wait Go Write Burst Wait Read Read Burst"),
+    ("followers", "Watch Stand Write Read Notify Write@Append Read Read Notify Go Read Trim Status Notify Burst Notify Read"),
+    ("late-commit", "Watch Watch Write Read Notify@Submit Write Read Read Go Notify Write Read Read Notify"),
+    ("unheard-commit", "Watch Write@Append Read Notify@Learn Read Read Go Read Write Read Move Notify Read Read"),
+    ("old-follower", "Watch Write Read Notify Read@Confirm Move Notify Write Large Read Go OldDisk Admit Write Read Notify"),
+    ("followed-restore", "Watch Backup Write Read Notify@Submit Restore Write Read Go Notify Outage Read Outage Write Read"),
+    ("migration", "Write Large Stand Read Write Read Notify Write@Append Read Promote Write Read Go OldRead Stand Read Promote Read"),
+    ("sharers-to-holder", "Join Watch Write@Append Read Hold Read Write Read Notify Go Read OldRead Join Write Read"),
 ];
 
 /// A step of a script. A call goes to any host that is attached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
-    /// One more writer is attached.
+    /// One more sharer is attached, in place of any holder.
     Join,
+    /// A holder is attached, in place of all writers.
+    Hold,
+    /// A standby takes the volume over.
+    Promote,
     /// A reader is attached.
     Watch,
     /// A standby is attached.
@@ -76,7 +87,7 @@ impl Step {
     fn all() -> impl Iterator<Item = Self> {
         use {Action::*, Step::*};
         let own = [
-            Join, Watch, Stand, JoinLiar, WatchLiar, Leave, Narrow, Crash, Clock,
+            Join, Hold, Promote, Watch, Stand, JoinLiar, WatchLiar, Leave, Narrow, Crash, Clock,
         ];
         let others = [
             Write, Patch, Large, Burst, Trim, Read, Status, OldRead, OldWrite, Lie, Move, Reclose,
@@ -92,7 +103,8 @@ impl Step {
             Self::Other(Write | OldWrite | Patch | Trim | Large | Burst | Lie) => {
                 &[Name, Append, Append, Answer]
             }
-            Self::Other(Read | OldRead | Status) => &[Name, Fetch, Append, Get, Answer],
+            Self::Other(Read | OldRead | Status) => &[Name, Confirm, Fetch, Append, Get, Answer],
+            Self::Other(Notify) => &[Put, Amend, Submit, Propose, Learn],
             Self::Other(other) => other.sites(),
             _ => &[Open, Learn, Propose, List, Fetch, Put, Submit, Answer],
         }
@@ -134,9 +146,9 @@ pub(crate) fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
     if rng.random_ratio(1, 8) && !world.setup.loses_logs {
         inherit_from_a_liar(world);
     }
-    match (script.iter()).any(|(step, _)| matches!(step, Step::Join | Step::JoinLiar)) {
-        true => world.join(Role::Writer),
-        false => world.join_exclusively(),
+    match script[0].0 {
+        Step::Join | Step::JoinLiar => world.join(Role::Sharer),
+        _ => world.join(Role::Holder),
     };
     world.run_for(Duration::from_millis(10));
     world.set_weather(weather(is_stormy, rng));
@@ -176,9 +188,10 @@ fn inherit_from_a_liar(world: &mut World) {
 
 /// Mixes random steps in. They are of only a few kinds, so that those meet often.
 fn embroider(aimed: Option<&str>, rng: &mut ChaCha8Rng) -> Vec<(Step, Option<Site>)> {
-    let words = aimed.unwrap_or_else(|| pick(rng, ["Join", "Join Join", "JoinLiar Join", "Watch"]));
+    let beginnings = ["Join", "Join Join", "JoinLiar Join", "Watch", "Watch Stand"];
+    let words = aimed.unwrap_or_else(|| pick(rng, beginnings));
     let mut script: Vec<_> = words.split_whitespace().map(Step::parse).collect();
-    let kept = if aimed.is_some() { 0 } else { script.len() };
+    let kept = if aimed.is_some() { 1 } else { script.len() };
 
     let mut kinds =
         Vec::from([Action::Write, Action::Read, Action::Read, Action::Go].map(Step::Other));
@@ -187,6 +200,9 @@ fn embroider(aimed: Option<&str>, rng: &mut ChaCha8Rng) -> Vec<(Step, Option<Sit
     kinds.extend(script.iter().skip(kept).map(|(step, _)| step));
     if words.contains("Liar") || kinds.contains(&Step::JoinLiar) {
         kinds.extend([Step::Other(Action::Lie); 3]);
+    }
+    if words.starts_with("Watch") {
+        kinds.push(Step::Other(Action::Notify));
     }
 
     for _ in 0..rng.random_range(if aimed.is_some() { 0..4 } else { 8..40 }) {
@@ -212,10 +228,8 @@ impl World {
         let (attached, detached): (Vec<_>, Vec<_>) =
             sharers().partition(|&node| self.attachment_of(node).is_some());
         let is_writer = |node: &NodeId| {
-            let grant = self
-                .handle_of(*node)
-                .and_then(|handle| handle.credentials().grant.clone());
-            grant.is_some_and(|grant| grant.may_write)
+            let may_write = |id| self.attachment(id).listed.access.may_write();
+            self.handle_of(*node).is_some() && self.nodes[node].attachment.is_some_and(may_write)
         };
         let is_correct = |node: &NodeId| self.handle_of(*node).is_some();
         let mut choose = |nodes: &[NodeId], is_fit: &dyn Fn(&NodeId) -> bool| {
@@ -236,10 +250,12 @@ impl World {
 
         let (blocks, sectors) = (self.hot_blocks(), self.hot_sectors());
         match step {
-            Step::Join => _ = self.join(Role::Writer),
+            Step::Join => _ = self.join(Role::Sharer),
+            Step::Hold => _ = self.join(Role::Holder),
+            Step::Promote => _ = (attached.into_iter()).find_map(|node| self.promote(node)),
             Step::Watch => _ = self.join(Role::Reader),
             Step::Stand => _ = self.join(Role::Standby),
-            Step::JoinLiar => _ = self.join_lying(Role::Writer),
+            Step::JoinLiar => _ = self.join_lying(Role::Sharer),
             Step::WatchLiar => _ = self.join_lying(Role::Reader),
             Step::Leave => self.detach(*attached.first()?),
             Step::Narrow => {

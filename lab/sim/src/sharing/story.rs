@@ -16,7 +16,7 @@ impl Story {
 
     /// Attaches the volume to so many writers, and waits until they all have a log with room.
     pub fn writers<const N: usize>(&mut self) -> [NodeId; N] {
-        let nodes = [(); N].map(|()| self.world.join(Role::Writer).expect("a manager is up"));
+        let nodes = [(); N].map(|()| self.world.join(Role::Sharer).expect("a manager is up"));
         self.step(Action::Notify);
         for node in nodes {
             self.ready(node);
@@ -30,6 +30,26 @@ impl Story {
         let handle = self.world.handle_of(node).expect("the host has a handle");
         self.world.turn(node, |_| drop(handle.ready()));
         self.wait(1);
+    }
+
+    /// Gives one host the manager's news.
+    pub fn tell_only(&mut self, node: NodeId) {
+        let handle = self.world.handle_of(node).expect("the host has a handle");
+        let credentials = self
+            .world
+            .credentials_of(self.world.nodes[&node].attachment.expect("it is a host"));
+        (self.world).turn(node, |_| {
+            handle.update(credentials.expect("a manager is up"))
+        });
+        self.then(());
+    }
+
+    /// Has the holder that a host's handle runs begin a commit.
+    pub fn commit_by_handle(&mut self, node: NodeId) {
+        let holder = self.world.handle_of(node).and_then(|it| it.holder());
+        let commit = holder.expect("the host holds the volume").commit();
+        (self.world).turn(node, |node| node.driver.context().spawn(commit).detach());
+        self.then(());
     }
 
     /// Attaches the volume to a lying host, beside the others.

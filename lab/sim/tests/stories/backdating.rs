@@ -20,7 +20,7 @@ fn a_slow_read_returns_no_write_of_a_liar_that_later_reads_miss() {
         (0..20).for_each(|_| assert!(story.write(writer, 1).is_done()));
 
         // None of these entries counts, so the reader will have to ask for what is below them.
-        let early_liar = story.join_lying(Role::Writer);
+        let early_liar = story.join_lying(Role::Sharer);
         for server in 0..4 {
             let write = FalseWrite {
                 reaches: story.positions([server]),
@@ -33,7 +33,7 @@ fn a_slow_read_returns_no_write_of_a_liar_that_later_reads_miss() {
         assert!(story.write(writer, 0).is_done());
         let new = data_of(story.read(writer, 0));
 
-        let late_liar = story.join_lying(Role::Writer);
+        let late_liar = story.join_lying(Role::Sharer);
         story.write_falsely(late_liar, FalseWrite::new(0..8, 5));
         story.go(answers);
         let (slow, later) = (data_of(slow), data_of(story.read(reader, 0)));

@@ -74,7 +74,7 @@ fn a_predecessors_half_stored_entry_is_settled_before_its_successor_writes() {
 fn an_exclusive_holder_that_is_deposed_for_a_reader_only_pauses() {
     for held_up in [0..6, 4..6] {
         Story::tell(|story| {
-            let holder = story.world.join_exclusively().expect("a manager is up");
+            let holder = story.world.join(Role::Holder).expect("a manager is up");
             story.ready(holder);
             let mut writes = Vec::new();
             let rest = story.delay(Site::Append, held_up.clone(), |story| {
@@ -91,7 +91,7 @@ fn an_exclusive_holder_that_is_deposed_for_a_reader_only_pauses() {
                 .into_iter()
                 .for_each(|write| story.must_succeed(write));
             story.read(reader, 0);
-            assert!(story.record().is_shared());
+            assert!(story.record().log.sharing.is_none());
         });
     }
 }
@@ -99,7 +99,7 @@ fn an_exclusive_holder_that_is_deposed_for_a_reader_only_pauses() {
 #[test]
 fn a_deposed_holder_that_is_cut_off_keeps_no_reader_waiting() {
     Story::tell(|story| {
-        let holder = story.world.join_exclusively().expect("a manager is up");
+        let holder = story.world.join(Role::Holder).expect("a manager is up");
         story.ready(holder);
         let cuts = [Site::Append, Site::Name, Site::List, Site::Put]
             .map(|site| story.hold_for(holder, site, 0..6));
@@ -121,7 +121,7 @@ fn a_deposed_holder_that_is_cut_off_keeps_no_reader_waiting() {
 #[test]
 fn a_holder_goes_on_if_it_hears_of_a_reader_from_a_dead_manager() {
     Story::tell(|story| {
-        let holder = story.world.join_exclusively().expect("a manager is up");
+        let holder = story.world.join(Role::Holder).expect("a manager is up");
         story.ready(holder);
         story.world.join(Role::Reader).expect("a manager is up");
 
@@ -134,31 +134,6 @@ fn a_holder_goes_on_if_it_hears_of_a_reader_from_a_dead_manager() {
 
         let calls = [story.write(holder, 0), story.read(holder, 0)];
         calls.into_iter().for_each(|call| story.must_succeed(call));
-    });
-}
-
-#[test]
-fn a_write_that_is_in_its_first_round_when_the_last_reader_leaves_succeeds() {
-    Story::tell(|story| {
-        let writer = story.world.join_exclusively().expect("a manager is up");
-        story.ready(writer);
-        let reader = story.join(Role::Reader);
-        story.wait(1);
-        assert!(story.write(writer, 0).is_done() && story.record().is_shared());
-
-        let mut write = None;
-        let times = story.delay(Site::Name, Story::ALL, |story| {
-            write = Some(story.write(writer, 0))
-        });
-        let write = write.expect("it has begun");
-        let opening = story.hold_for(writer, Site::Open, []);
-        story.detach(reader);
-        story.delay(Site::Append, Story::ALL, |story| story.go(times));
-        story.go(opening);
-
-        story.step(Action::Reclose);
-        story.wait(3);
-        story.must_succeed(write);
     });
 }
 
@@ -199,7 +174,7 @@ fn a_sharer_goes_on_if_it_hears_from_a_dead_manager_that_it_is_alone() {
 fn a_deposed_holder_that_is_cut_off_from_its_group_keeps_no_reader_waiting() {
     Story::tell(|story| {
         story.place_logs_on(6..12);
-        let holder = story.world.join_exclusively().expect("a manager is up");
+        let holder = story.world.join(Role::Holder).expect("a manager is up");
         story.ready(holder);
         let cut = story.hold_for(holder, Site::Answer, 0..3);
         let write = story.write_large(holder);

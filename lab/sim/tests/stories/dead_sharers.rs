@@ -123,7 +123,7 @@ fn what_a_survivor_reads_behind_more_entries_than_an_answer_encloses_stays() {
 fn a_replayed_timestamp_does_not_lift_a_dead_sharer_beyond_its_survivor() {
     Story::tell(|story| {
         let [dead, survivor] = story.writers();
-        let author = story.join_lying(Role::Writer);
+        let author = story.join_lying(Role::Sharer);
         let old = FalseWrite {
             reaches: story.positions([1]),
             ..FalseWrite::new(8..16, 1 << 20)
@@ -162,7 +162,7 @@ fn a_dead_sharers_entry_that_the_members_can_settle_needs_no_manager() {
 fn a_liar_that_leaves_an_entry_in_doubt_in_every_log_does_not_detain_a_reader() {
     Story::tell(|story| {
         let [_, reader] = story.writers();
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         let leave_doubt = |story: &mut Story| {
             let write = FalseWrite {
                 reaches: story.positions(0..2),

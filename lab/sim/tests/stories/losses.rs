@@ -112,7 +112,7 @@ fn the_reader_of_a_log_without_room_does_not_believe_a_liar_and_a_straggler() {
         story.corrupt(0, Lie::Deny);
         story.cut_off([5]);
         story.place_logs_on(6..12);
-        let writer = story.world.join(Role::Writer).unwrap();
+        let writer = story.world.join(Role::Sharer).unwrap();
         story.ready(writer);
         story.wait(BEYOND_THE_SLACK);
         assert!(story.write(writer, 0).is_done());

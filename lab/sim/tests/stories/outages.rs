@@ -24,9 +24,9 @@ fn a_guest_goes_on_when_the_manager_dies_during_a_change_of_logs() {
 
 #[test]
 #[should_panic(expected = "the standby waits for a manager")]
-fn a_standby_is_read_while_no_manager_runs() {
+fn a_standby_is_read_while_no_manager_runs_and_a_write_is_uncommitted() {
     Story::tell(|story| {
-        let holder = story.world.join_exclusively().expect("a manager is up");
+        let holder = story.world.join(Role::Holder).expect("a manager is up");
         story.ready(holder);
         assert!(story.write(holder, 0).is_done());
         let standby = story.join(Role::Standby);

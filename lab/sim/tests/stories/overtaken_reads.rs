@@ -1,6 +1,6 @@
 //! A read or a block status ends although closes keep interrupting it, and misses no write.
 
-use stonework_lab_sim::{Action, Call, NodeId, Site, Story};
+use stonework_lab_sim::{Action, Call, Lie, NodeId, Site, Story};
 
 use crate::sharing::close;
 
@@ -54,6 +54,35 @@ fn a_reader_that_has_slept_through_a_close_does_not_miss_the_next_logs_write() {
         story.go(news);
         story.step(Action::Notify);
         story.go(questions);
+        assert!(story.must_end(read));
+    });
+}
+
+#[test]
+fn an_interrupted_read_does_not_take_a_liar_and_a_straggler_for_an_open_log() {
+    Story::tell(|story| {
+        let [writer, reader] = story.writers();
+        story.corrupt(0, Lie::Deny);
+        let handle = story.world.handle_of(reader).expect("it has one");
+        story.hold_for(reader, Site::Learn, Story::ALL);
+        story.step(Action::Reclose);
+        let mut second_log = (*handle.credentials()).clone();
+        second_log.volume = story.record();
+
+        story.cut_off([5]);
+        story.place_logs_on(6..12);
+        story.step(Action::Reclose);
+        let write = story.write(writer, 0);
+        assert!(story.must_end(write));
+        story.cut_off([]);
+
+        story.hold_for(reader, Site::Name, 1..5);
+        let straggler = story.hold_for(reader, Site::Name, [5]);
+        let read = story.read(reader, 0);
+        handle.update(second_log);
+        story.read(reader, 1);
+        story.go(straggler);
+        story.tell_only(reader);
         assert!(story.must_end(read));
     });
 }

@@ -100,7 +100,7 @@ fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
             let [writer, reader] = story.writers();
             story.corrupt(0, Lie::Deny);
             story.hold(Site::Append, [5]);
-            let liar = story.join_lying(Role::Writer);
+            let liar = story.join_lying(Role::Sharer);
             (0..6).for_each(|it| _ = story.world.advance_clock(ServerId(it)));
             story.write_falsely(liar, FalseWrite::new(0..8, 1 << 49));
             assert!(story.read(reader, 0).is_done());
@@ -117,7 +117,7 @@ fn a_liar_and_a_fast_clock_do_not_stop_shared_writes() {
         let [writer, _] = story.writers();
         story.corrupt(0, Lie::Boast);
         story.world.advance_clock(ServerId(1));
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         story.write_falsely(liar, FalseWrite::new(8..16, 1 << 49));
 
         story.hold_for(writer, Site::Name, [5]);
@@ -130,7 +130,7 @@ fn a_liar_and_a_fast_clock_do_not_stop_shared_writes() {
 fn no_sharer_can_take_the_last_timestamp() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         story.write_falsely(liar, FalseWrite::new(0..8, u64::MAX));
         for _ in 0..8 {
             story.write(writer, 0);
@@ -235,7 +235,7 @@ fn an_entry_with_a_junk_hash_counts_and_is_written_back() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
         story.write(writer, 0);
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         let write = FalseWrite {
             junk: story.positions([5]),
             tags_reach: story.positions(0..6),
@@ -254,7 +254,7 @@ fn an_entry_with_a_junk_hash_counts_and_is_written_back() {
 
 #[test]
 fn only_a_writers_signature_makes_an_entry() {
-    for (role, is_unsigned) in [(Role::Reader, false), (Role::Writer, true)] {
+    for (role, is_unsigned) in [(Role::Reader, false), (Role::Sharer, true)] {
         Story::tell(|story| {
             let [_, reader] = story.writers();
             let liar = story.join_lying(role);
@@ -358,7 +358,7 @@ fn an_entry_needs_five_true_tags_to_supersede_another() {
             let [writer, reader] = story.writers();
             story.corrupt(0, Lie::Deny);
             story.write(writer, 0);
-            let liar = story.join_lying(Role::Writer);
+            let liar = story.join_lying(Role::Sharer);
             let write = FalseWrite {
                 reaches: story.positions(0..4),
                 tags_reach: story.positions(0..4),
@@ -516,7 +516,7 @@ fn an_interrupted_write_that_the_close_has_missed_is_repeated() {
 }
 
 #[test]
-fn an_interrupted_write_is_settled_before_its_writer_becomes_the_holder() {
+fn an_interrupted_write_is_settled_when_its_writer_is_left_alone() {
     Story::tell(|story| {
         let [first, second] = story.writers();
         let mut writes = Vec::new();
@@ -531,7 +531,7 @@ fn an_interrupted_write_is_settled_before_its_writer_becomes_the_holder() {
         story.write(second, 0);
 
         story.detach(second);
-        assert!(story.record().user.is_some());
+        assert!(story.record().is_shared());
         writes
             .into_iter()
             .for_each(|write| story.must_succeed(write));
@@ -548,10 +548,9 @@ fn an_interrupted_write_fails_once_a_holder_has_discarded_its_stamp() {
         story.read(other, 0);
         story.write(other, 0);
 
-        story.world.hide_claims();
-        let twin = story.world.start_twin(stale).expect("a manager is up");
-        story.detach(other);
-        assert!(story.read(twin, 0).is_done() && story.record().user.is_some());
+        let holder = story.join(Role::Holder);
+        story.ready(holder);
+        assert!(story.read(holder, 0).is_done() && story.record().user.is_some());
         let [reader] = story.writers();
 
         // The answers that are held up tell of the stamp, and must have been given up.
@@ -614,7 +613,7 @@ fn a_detached_reader_is_turned_away_by_a_log_that_stays_open() {
 fn a_hoarder_leaves_the_others_room_in_the_log() {
     Story::tell(|story| {
         let [writer, _] = story.writers();
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         story.step(Action::Outage);
         for (start, sectors) in (1..14)
             .map(|at| (at * 128, 128))
@@ -680,7 +679,7 @@ fn large_blocks_that_sharers_have_written_in_part_are_trimmed_and_overwritten_on
         ..Story::setup()
     };
     Story::tell_with(setup, |story| {
-        let [writer, other] = story.writers();
+        let [writer, _] = story.writers();
         let written = Vec::from_iter((0..4096).step_by(16).take_while(|&block| {
             let write = story.write(writer, block);
             story.wait(2);
@@ -692,9 +691,9 @@ fn large_blocks_that_sharers_have_written_in_part_are_trimmed_and_overwritten_on
         story.wait(5);
         story.must_succeed(trim);
 
-        story.detach(other);
+        let holder = story.join(Role::Holder);
         for block in written {
-            let write = story.write(writer, block);
+            let write = story.write(holder, block);
             story.wait(2);
             story.must_succeed(write);
         }
@@ -710,33 +709,10 @@ fn a_trim_of_a_vast_empty_volume_ends_in_a_log_without_room() {
     };
     Story::tell_with(setup, |story| {
         let [_, writer] =
-            [(); 2].map(|()| story.world.join(Role::Writer).expect("a manager is up"));
+            [(); 2].map(|()| story.world.join(Role::Sharer).expect("a manager is up"));
         let trim = story.world.trim(writer, 0..1 << 44);
         story.wait(1);
         story.must_succeed(trim);
         assert_eq!(story.record().log.quota_bytes, 0);
-    });
-}
-
-#[test]
-fn a_write_ends_whose_log_an_opening_fences_that_its_writer_has_given_up() {
-    Story::tell(|story| {
-        let reader = story.join(Role::Reader);
-        let [writer] = story.writers();
-        let opening = story.hold(Site::Open, Story::ALL);
-        story.detach(reader);
-        let proposal = story.hold(Site::Propose, Story::ALL);
-        story.go(opening);
-
-        let visitor = story.join(Role::Reader);
-        let entry = story.hold(Site::Append, Story::ALL);
-        let write = story.write(writer, 0);
-        story.world.detach(visitor);
-        story.go(proposal);
-        story.heartbeats(Story::ALL);
-        story.step(Action::Notify);
-        story.go(entry);
-        story.wait(5);
-        story.must_succeed(write);
     });
 }

@@ -68,52 +68,16 @@ fn a_read_that_meets_a_write_in_flight_takes_two_rounds() {
 }
 
 #[test]
-fn a_standby_leaves_the_holder_in_sole_mode_until_it_reads() {
+fn a_lone_sharer_never_holds_the_volume() {
     Story::tell(|story| {
-        let holder = story.world.join_exclusively().expect("a manager is up");
-        story.ready(holder);
-        let held = story.record().log.id;
-        let standby = story.join(Role::Standby);
-        story.ready(standby);
-        assert!(story.write(holder, 0).is_done());
-        assert_eq!(story.record().log.id, held);
-
-        let commit = story.record().view.commit;
-        let read = story.read(standby, 0);
-        story.step(Action::Notify);
-        story.wait(1);
-        assert!(read.is_done() && story.write(holder, 0).is_done());
-        assert!(story.record().is_shared());
-        assert_eq!(
-            story.record().view.commit,
-            commit + 1,
-            "the holder's own commit has shared it"
-        );
-
-        story.detach(standby);
-        assert!(story.write(holder, 0).is_done());
-        assert!(story.record().log.sharing.is_none());
-    });
-}
-
-#[test]
-fn a_standby_that_is_no_longer_read_lets_the_holder_return_to_sole_mode() {
-    Story::tell(|story| {
-        let holder = story.world.join_exclusively().expect("a manager is up");
-        let standby = story.join(Role::Standby);
-        for lull_seconds in [2, 4] {
-            for _ in 0..2 * lull_seconds {
-                let read = story.read(standby, 0);
-                story.step(Action::Notify);
-                story.wait(1);
-                assert!(read.is_done() && story.record().is_shared());
-            }
-
-            story.wait(lull_seconds);
-            story.step(Action::Notify);
-            assert!(story.write(holder, 0).is_done());
-            assert!(story.record().log.sharing.is_none());
-        }
+        let [sharer] = story.writers();
+        assert!(story.write(sharer, 0).is_done() && story.record().is_shared());
+        let [visitor] = story.writers();
+        story.detach(visitor);
+        story.wait(5);
+        assert!(story.write(sharer, 0).is_done() && story.record().is_shared());
+        let handle = story.world.handle_of(sharer).expect("it has one");
+        assert_eq!(handle.counters().openings, 0);
     });
 }
 
@@ -123,6 +87,7 @@ fn a_reader_of_an_idle_volume_needs_one_record_and_no_room() {
         let holder = story.takeover();
         story.write_large(holder);
         story.step(Action::Release);
+        story.step(Action::Detach);
         let before = story.record();
 
         let reader = story.join(Role::Reader);
@@ -184,7 +149,7 @@ fn five_thousand_writers_share_four_blocks_while_no_manager_runs() {
     };
     let (mut world, rng) = (World::new(setup, 1), &mut ChaCha8Rng::seed_from_u64(1));
     let writers =
-        Vec::from_iter((0..5000).map(|_| world.join(Role::Writer).expect("a manager is up")));
+        Vec::from_iter((0..5000).map(|_| world.join(Role::Sharer).expect("a manager is up")));
     world.write(writers[0], 0..8);
     world.settle();
     world.step(Action::Notify, Duration::ZERO);
@@ -343,7 +308,7 @@ fn absurd_questions_change_nothing_in_a_shared_log() {
     Story::tell(|story| {
         let ([writer, reader], rng) = (story.writers(), &mut ChaCha8Rng::seed_from_u64(4));
         (0..4).for_each(|start| _ = story.patch(writer, start..12));
-        let liar = story.join_lying(Role::Writer);
+        let liar = story.join_lying(Role::Sharer);
         let grant = story
             .world
             .handle_of(writer)

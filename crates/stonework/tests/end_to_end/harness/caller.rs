@@ -21,14 +21,13 @@ pub fn open(manager: &mut ManagerClient, volume: &str) -> Credentials {
         let (record, mode) = (&credentials.volume, credentials.demands.mode);
         let after = record.generation;
         let petition = match mode {
+            Mode::Sole if !found.attachment.access.may_write() => return true,
             Mode::Sole if record.last_writer != incarnation => {
                 Petition::Open { incarnation, after }
             }
             Mode::Sole => return true,
             _ if !record.is_shared() => Petition::Share,
-            _ if mode.has_shared_writes() && record.log.quota_bytes == 0 => {
-                Petition::Retire(record.log.id)
-            }
+            Mode::Shared if record.log.quota_bytes == 0 => Petition::Retire(record.log.id),
             _ => return true,
         };
         if let Ok(newer) = manager.petition(found.attachment.id, record.id, petition) {
@@ -147,6 +146,9 @@ pub fn rights_at(
         },
         Body::Shared { log, ask: highest },
         Body::List { log },
+        Body::Current {
+            revision: volume.revision,
+        },
     ];
 
     let shape = Shape::new(code, MAX_PART_ROWS, 1).unwrap();
