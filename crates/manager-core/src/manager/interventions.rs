@@ -57,6 +57,7 @@ impl Manager {
             Intervention::AddGroup(code, servers) => _ = registry.create_group(code, &servers),
             Intervention::Replace(group, position, joiner) => {
                 if !registry.is_current()
+                    || registry.is_frozen(group)
                     || !self.liveness.vouches_for(registry, registry.group(group))
                 {
                     return false;
