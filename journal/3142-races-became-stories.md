@@ -20,7 +20,7 @@ And a script cannot keep a busy machine from making servers miss their reports, 
 In 2804 the reader hangs for just one of 40 moments of the death.
 
 The script of [2624](2624-new-logs-were-made-on-blank-disks.md) plays a fixed bug, and had failed rarely, perhaps through the open one beside it. Both have stories already. It is now among the scripts of fixed bugs, where it must pass.
-The other four cases are about a reader beside a holder.
+The other four cases were about a reader beside a holder. Their bugs have been fixed, so they must pass, and `run.py` no longer knows `=>?`.
 
 **Two loose expectations.** `a_name_waits_for_its_id_on_a_snapshot` accepted any outcome but the right refusal, and now accepts only the attach's success. `nor_does_it_fail_on_small_disks` accepted ENOSPC anywhere.
 It was thought to need its five seconds of load, but it fails in the first fill, which has a fixed size. It now says so.

@@ -4,7 +4,7 @@
 Each line of the files `cases/*.txt` is the command of one schedule, which exits with 0 if the promise holds, and with 1
 if it is broken. A line of the form `COMMAND => TEXT` belongs to a known issue of the README. It is expected to fail, and
 passes only if the command exits with 1 and has printed TEXT. So it fails both on another failure and once the bug is fixed.
-`COMMAND =>? TEXT` is for an open bug that is a race. It also passes if the command exits with 0, and is counted as `did not show`.
+An open bug that shows only if it wins a race needs a story instead.
 Any case fails if one of Stonework's processes panics in it, whatever its exit status and whatever is expected of it.
 A schedule that needs what the machine does not allow, such as FUSE, prints why and exits with 77. It is shown as NOT RUN.
 So are those in `finds/`, unless root plays them and may make namespaces. With --skip-nothing, as in CI, such a case fails.
@@ -58,15 +58,13 @@ TRIAL_PLAYS, TRIAL_BUSY_LOOPS = 50, 4
 class Case:
     command: str
     expected_text: str
-    is_race: bool
     usual_seconds: int
 
     @staticmethod
     def parse(line: str) -> "Case":
         duration = re.match(r"\[(\d+) s\]", line)
         command, _, expected_text = line[duration.end() if duration else 0 :].partition("=>")
-        is_race, usual_seconds = expected_text.startswith("?"), int(duration[1]) if duration else 0
-        return Case(command.strip(), expected_text.removeprefix("?").strip(), is_race, usual_seconds)
+        return Case(command.strip(), expected_text.strip(), int(duration[1]) if duration else 0)
 
 
 @dataclass
@@ -81,9 +79,6 @@ class Outcome:
     def was_skipped(self) -> bool:
         return self.status == CANNOT_RUN and not self.failure()
 
-    def has_not_shown(self) -> bool:
-        return self.case.is_race and self.status == 0 and not self.panics
-
     def failure(self) -> str | None:
         """Why the case has failed, if it has."""
         expected_text = self.case.expected_text
@@ -93,8 +88,6 @@ class Outcome:
             return f"no end within {PATIENCE_SECONDS} s"
         if self.status == CANNOT_RUN:
             return None if self.may_be_skipped else "this machine cannot run it, and no case may be skipped"
-        if self.has_not_shown():
-            return None
         if not expected_text:
             return f"exit status {self.status}" if self.status else None
         if self.status == 1 and expected_text in self.output:
@@ -154,8 +147,6 @@ def play(case: Case, sandbox: Sandbox, jobs: queue.Queue[Job], arguments: argpar
         result = f"FAILED {duration}, {failure}\n{outcome.output[-6000:]}"
     elif outcome.was_skipped():
         result = f"NOT RUN: {outcome.output.strip()}"
-    elif outcome.has_not_shown():
-        result = f"did not show {duration}"
     else:
         result = f"{'fails as expected' if case.expected_text else 'ok'} {duration}"
     print(f"{case.command} ... {result}\n", end="", flush=True)
@@ -229,9 +220,8 @@ def main() -> None:
 
     failed = [outcome for outcome in outcomes if outcome.failure()]
     not_run = sum(outcome.was_skipped() for outcome in outcomes)
-    not_shown = sum(outcome.has_not_shown() for outcome in outcomes)
-    passed = len(outcomes) - len(failed) - not_run - not_shown
-    print(f"reproducers: {passed} passed, {len(failed)} failed, {not_shown} did not show, {not_run} not run")
+    passed = len(outcomes) - len(failed) - not_run
+    print(f"reproducers: {passed} passed, {len(failed)} failed, {not_run} not run")
     for outcome in failed:
         last = [line[:600] for line in outcome.output.splitlines() if line.strip(" ^~")][-LAST_LINES:]
         print(f"FAILED: {outcome.case.command}: {outcome.failure()}", *last, sep="\n    ")
