@@ -30,6 +30,11 @@ Neither has been seen on real processes.
 
 The last two were built. Each has a story and a mutant: `closes_with_restored_group` and `opens_with_old_group`.
 
+## A leak of the same kind
+
+A later seed left a shard for good on a server that had joined a group and left it again since the back-up. The restored manager sent a group's record only to the servers that it knew
+to have been members. It now also sends it to any that reports a share of the group (`forgets_leavers`).
+
 ## What remains
 
 The closer asks the members of the group as it knows it. If most of those have left and lost their disks since the back-up, it waits or learns nothing. And a group's record that

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use stonework_control::{ManagerCommands, Refusal, RefusalKind, Revocation};
 use stonework_map::{Admission, GroupId, ServerId, VolumeId};
+use stonework_mutant::mutant;
 
 use crate::liveness::Liveness;
 use crate::long_polls::Link;
@@ -203,6 +204,7 @@ impl Heartbeats {
             });
             let lacking = missing.chain(outdated(registry, liveness, server));
             session.unsent.extend(lacking.map(RecordRef::Volume));
+            (session.unsent).extend(left_groups(registry, liveness, server).map(RecordRef::Group));
         }
         let has_records = session.unsent.iter().any(|&it| may_send(registry, it));
         if session.has_new_commands || has_records || session.admission.is_some() {
@@ -302,6 +304,19 @@ fn outdated(registry: &Registry, liveness: &Liveness, server: ServerId) -> Vec<V
     let statuses = liveness[server].volumes();
     let older = statuses.filter(|it| it.revision < registry.volume(it.volume).revision);
     older.map(|it| it.volume).collect()
+}
+
+/// The groups that the server reports a share of, and has left. A restored manager may not know that it was in them.
+fn left_groups(
+    registry: &Registry,
+    liveness: &Liveness,
+    server: ServerId,
+) -> impl Iterator<Item = GroupId> {
+    let ever = &registry.servers[&server].groups_ever;
+    let shares = liveness[server].volumes().flat_map(|it| &it.shares);
+    (shares.map(|it| it.group)).filter(|it| {
+        !ever.contains(it) && registry.groups.contains_key(it) && !mutant!(forgets_leavers)
+    })
 }
 
 /// Whether the server is in the volume's log or one of its groups, and not only as a former member.

@@ -17,6 +17,8 @@ mod cleaner;
 mod contents;
 mod directory;
 mod error;
+#[cfg(any(test, feature = "simulated"))]
+mod fake;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod io;
@@ -26,6 +28,8 @@ mod parts;
 mod removals;
 mod rows;
 mod scrub;
+#[cfg(feature = "simulated")]
+mod simulated;
 mod slots;
 mod space;
 mod store;
@@ -36,6 +40,8 @@ mod tests;
 pub use directory::reserve_directory;
 pub use error::{Fault, OpenError};
 pub use options::{Options, ScrubProgress, Traffic, Usage};
+#[cfg(feature = "simulated")]
+pub use simulated::SimulatedDisk;
 pub use store::Store;
 
 /// The value that is sent, or nothing ever if the sender has gone with a failed store.

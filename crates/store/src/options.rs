@@ -86,6 +86,8 @@ pub(crate) struct Tuning {
     pub file_slots: u32,
     /// The fewest free slots that are kept allocated ahead of the writes.
     pub spare_slots: u64,
+    /// Decides which parts a start reads, and where its scrub begins.
+    pub scrub_seed: u64,
 }
 
 impl Tuning {
@@ -95,6 +97,7 @@ impl Tuning {
         // ext4 has no file above 16 TiB.
         file_slots: 1 << 27,
         spare_slots: 256,
+        scrub_seed: 0,
     };
 
     /// The shortest journal of the usual chunks would take too much of a small disk.

@@ -11,6 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use stonework_map::{SLOT_BYTES, SegmentId};
 use stonework_storage::Damage;
@@ -168,8 +170,9 @@ impl Scrub {
             + (chunks.end - chunks.start) * self.journal.chunk_bytes()
     }
 
-    pub async fn run(self: Rc<Self>) {
-        let samples = self.choose_samples();
+    pub async fn run(self: Rc<Self>, seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let samples = self.choose_samples(rng);
         if self.is_in_doubt() {
             self.read(&samples).await;
             match self.findings.count.get() {
@@ -180,7 +183,7 @@ impl Scrub {
 
         // A server that restarts often would otherwise never reach the last pieces. The journal
         // has just been read.
-        let first = samples.iter().choose(&mut rand::rng());
+        let first = samples.iter().choose(rng);
         let from = first.map_or(Bound::Unbounded, |&(segment, _)| Bound::Included(segment));
         _ = self.scrub_parts(from).await;
         loop {
@@ -195,9 +198,13 @@ impl Scrub {
         }
     }
 
-    fn choose_samples(&self) -> Vec<(SegmentId, u8)> {
-        let pieces = self.contents.borrow().pieces().sample(SAMPLES).into_iter();
-        let rng = &mut rand::rng();
+    fn choose_samples(&self, rng: &mut StdRng) -> Vec<(SegmentId, u8)> {
+        let pieces = self
+            .contents
+            .borrow()
+            .pieces()
+            .sample(SAMPLES, rng)
+            .into_iter();
         (pieces.filter_map(|(segment, piece)| Some((segment, piece.parts.iter().choose(rng)?))))
             .collect()
     }

@@ -10,7 +10,6 @@ use rand_chacha::ChaCha8Rng;
 use stonework_lab_lying_host::Misdeed;
 use stonework_manager_core::{Intervention, Provenance};
 use stonework_map::ServerId;
-use stonework_storage::Storage;
 use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
@@ -288,14 +287,7 @@ impl World {
             Action::Rot => {
                 let victim = self.victim()?;
                 self.judge.borrow_mut().count_as_faulty(victim);
-                let disk = self.machine(victim).disk.clone();
-                if self.rng.random() {
-                    disk.rot_row(self.pick(disk.all_keys())?);
-                } else {
-                    let (segment, piece) =
-                        self.pick(disk.pieces(Default::default(), usize::MAX))?;
-                    disk.rot(segment, self.pick(piece.held.iter())?);
-                }
+                self.machine(victim).disk.clone().rot(&mut self.rng)?;
             }
             _ => return None,
         }
@@ -318,10 +310,11 @@ impl World {
         let liar = self.pick([newest, newest, any])?;
 
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
-        let known = self.judge.borrow().segments.clone();
+        let mut known = self.judge.borrow().segments.clone();
         let news = self.credentials().filter(|_| self.rng.random_ratio(1, 4));
         let misdeed = async |host: LyingHost| {
             news.into_iter().for_each(|news| host.overhear(news));
+            known.retain(|it| host.volume().groups().contains(&it.line.segment.group));
             Misdeed { host, rng, known }.commit().await
         };
         self.with_liar(liar, misdeed).detach();

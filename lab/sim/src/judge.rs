@@ -297,15 +297,17 @@ impl Judge {
         }
     }
 
-    /// Whether an ancestor keeps the segment for a snapshot that it was rolled back to, as it must for as long
-    /// as it has a later one.
-    pub(crate) fn is_kept_for_fork(&self, segment: SegmentId) -> bool {
-        let ancestors = self.latest_record().ancestors().iter().filter_map(|it| {
-            let mut records = self.signed.range((it.volume, 0)..=(it.volume, u64::MAX));
-            Some(records.next_back()?.1)
-        });
-        let mut forks = ancestors.flat_map(|it| it.pins.iter().filter(|pin| it.is_fork(pin)));
-        forks.any(|pin| self.catalogs[&pin.view.catalog(segment.group).node].contains_key(&segment))
+    /// Whether the segment is an ancestor's, and one of those keeps a snapshot that it was rolled back to, as it
+    /// must for as long as it has a later one.
+    pub(crate) fn may_be_kept_for_fork(&self, segment: SegmentId) -> bool {
+        let has_fork = |ancestor: &Ancestor| {
+            let records = self
+                .signed
+                .range((ancestor.volume, 0)..=(ancestor.volume, u64::MAX));
+            (records.last()).is_some_and(|(_, it)| it.pins.iter().any(|pin| it.is_fork(pin)))
+        };
+        let volume = self.latest_record();
+        segment.volume != volume.id && volume.ancestors().iter().any(has_fork)
     }
 
     pub(crate) fn handle_record(&mut self, record: &Verified<Volume>) {

@@ -26,6 +26,9 @@ pub(crate) const HOLDER_GRACE: Duration = Duration::from_secs(180);
 /// How long a manager takes to start. Its term is the time, which must not be its predecessor's.
 const START_TIME: Duration = Duration::from_millis(100);
 
+/// A term is a millisecond of the clock, which two managers must not share. So each moves the clock on.
+const TERM_SPACING: Duration = Duration::from_millis(5);
+
 /// A manager takes a longer step of its clock for a pause of its own.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(500);
 
@@ -178,9 +181,8 @@ impl Manager {
 
     fn advance(&mut self) {
         self.responses.extend(self.core.advance(self.now()));
-        // A term is a millisecond, which two managers must not share.
         if std::mem::replace(&mut self.term, self.core.term()) != self.term {
-            self.origin.update(|it| it + Duration::from_millis(5));
+            self.origin.update(|it| it + TERM_SPACING);
         }
 
         let judge = &mut *self.judge.borrow_mut();
@@ -379,6 +381,7 @@ impl World {
         self.managers.origin.update(|it| it + START_TIME);
         let now = self.managers.origin.get() + self.now;
         self.run_manager(self.managers.model.successor(database, provenance, now));
+        self.managers.origin.update(|it| it + TERM_SPACING);
         self.find_the_manager();
     }
 

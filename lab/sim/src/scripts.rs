@@ -335,6 +335,7 @@ fn world_of(seed: u64) -> World {
 
     let loses_logs = aimed_script(seed).is_none_or(|script| script.contains("OldDisk"));
     let setup = Setup {
+        has_real_stores: false,
         code,
         blocks: pick(rng, [256, 256, 256, 256, 5000, 1 << 17, 1 << 27, 1 << 41]),
         unit_blocks: 1,
@@ -363,7 +364,14 @@ fn world_of(seed: u64) -> World {
             ],
         ),
     };
-    World::new(setup, seed)
+    let has_real_stores = !setup.loses_logs && rng.random_ratio(1, 8);
+    World::new(
+        Setup {
+            has_real_stores,
+            ..setup
+        },
+        seed,
+    )
 }
 
 /// Mixes random steps in. They are of only a few kinds, so that those meet often.

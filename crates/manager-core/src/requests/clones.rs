@@ -1,9 +1,9 @@
 //! Cloning a snapshot, flattening a clone, and rolling a volume back.
 
 use stonework_control::message::{AdminRequest, Response};
-use stonework_control::{ParentView, Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
+use stonework_control::{Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
 use stonework_ledger::next;
-use stonework_map::{Ancestry, BLOCK_BYTES, View, Volume, VolumeId};
+use stonework_map::{Ancestry, Volume, VolumeId};
 
 use super::volumes;
 use crate::audit::audit;
@@ -13,6 +13,7 @@ use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
 use crate::registry::{Registry, log_members};
+use crate::status::parent_of;
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -200,29 +201,4 @@ pub(crate) fn check_not_rolling_back(registry: &Registry, id: VolumeId) -> Resul
     }
     let message = format!("the rollback of {} waits for its servers", entry.name);
     Err(Refusal::new(RefusalKind::InUse, message).hint("see `stonework status`"))
-}
-
-/// What an admin is told of the parent of one of the volume's commits.
-pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Option<ParentView> {
-    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
-    let ancestor = volume.ancestors().last().filter(|_| view.inherits)?;
-    let parent = registry
-        .volumes
-        .get(&ancestor.volume)
-        .filter(|it| !it.is_deleted);
-    let is_named = parent.is_some_and(|it| {
-        it.record.snapshot(ancestor.pin).is_some() && !it.deleted_snapshots.contains(&ancestor.pin)
-    });
-
-    let is_flattening = entry.wanted_flattening.unwrap_or(volume.is_flattening());
-    let blocks = volume
-        .ancestry
-        .flattened_blocks
-        .unwrap_or(0)
-        .min(volume.blocks());
-    Some(ParentView {
-        volume: parent.map(|it| it.name.clone()),
-        snapshot: is_named.then(|| registry.subject_name(ancestor.volume, Some(ancestor.pin))),
-        flattened_bytes: is_flattening.then_some(blocks * BLOCK_BYTES as u64),
-    })
 }

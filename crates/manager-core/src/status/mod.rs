@@ -4,6 +4,7 @@ mod available;
 mod health;
 mod loads;
 mod parallel;
+mod parents;
 mod racks;
 mod shortages;
 mod suspects;
@@ -12,6 +13,7 @@ mod views;
 
 pub(crate) use self::health::HealthReport;
 pub(crate) use self::loads::Loads;
+pub(crate) use self::parents::parent_of;
 pub(crate) use self::suspects::Suspects;
 pub(crate) use self::usage::billed_usage;
 pub(crate) use self::views::Views;

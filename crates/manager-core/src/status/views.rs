@@ -15,7 +15,6 @@ use super::usage::billed_usage;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{AttachmentEntry, Intent, Registry};
-use crate::requests::clones;
 use crate::watchers::Watchers;
 use crate::{confirmation, names, quotas};
 
@@ -81,7 +80,7 @@ impl Views<'_> {
             generation: volume.generation.0,
             fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
             limits: entry.limits,
-            parent: clones::parent_of(self.registry, id, pin.map_or(&volume.view, |it| &it.view)),
+            parent: super::parent_of(self.registry, id, pin.map_or(&volume.view, |it| &it.view)),
             encrypted: volume.is_encrypted(),
             groups: volume.shares.iter().map(|share| share.group).collect(),
             attachments: Vec::from_iter(attached.map(|(id, entry)| self.attachment(id, entry))),

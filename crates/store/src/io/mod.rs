@@ -13,4 +13,6 @@ pub(crate) use disk::{Disk, Lane, Place, ReadMark};
 pub(crate) use files::{Durability, File, Files, LocalFiles, is_out_of_space, read_salvaging};
 pub(crate) use queue::{Queue, SystemQueue};
 #[cfg(test)]
-pub(crate) use task::{Direction, Done, Task};
+pub(crate) use task::Direction;
+#[cfg(any(test, feature = "simulated"))]
+pub(crate) use task::{Done, Task};

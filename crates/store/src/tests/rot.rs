@@ -3,8 +3,8 @@
 use rand::Rng;
 use stonework_map::{Rows, SLOT_BYTES};
 
-use super::fake::Page;
 use super::*;
+use crate::fake::Page;
 use crate::io::PAGE_BYTES;
 use crate::journal::Header;
 

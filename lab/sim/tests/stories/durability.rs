@@ -1,7 +1,9 @@
 //! A member vouches only for what is on its disk. In each story the group's disks take nothing more, and
 //! then the power goes everywhere.
 
-use stonework_lab_sim::{Action, NodeId, Site, Story};
+use std::time::Duration;
+
+use stonework_lab_sim::{Action, NodeId, Setup, Site, Story};
 
 fn cut_the_power(story: &mut Story, holder: NodeId) {
     story.world.kill(holder);
@@ -57,5 +59,31 @@ fn a_proposal_is_acknowledged_only_from_the_disk() {
         story.step(Action::Outage);
         cut_the_power(story, holder);
         story.step(Action::Restore);
+    });
+}
+
+#[test]
+fn real_stores_keep_what_they_have_acknowledged_through_power_cuts() {
+    let setup = Setup {
+        has_real_stores: true,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        for _ in 0..3 {
+            let holder = story.takeover();
+            let large = story.write_large(holder);
+            story.must_succeed(large);
+            story.commit(holder);
+            let write = story.write(holder, 0);
+            story.must_succeed(write);
+
+            // The power goes in the middle of further writes.
+            story.world.write(holder, 0..512);
+            story.world.write(holder, 512..520);
+            story.world.run_for(Duration::from_micros(300));
+            story.world.kill(holder);
+            story.restart(Story::ALL);
+            (0..2).for_each(|_| story.heartbeats(Story::ALL));
+        }
     });
 }

@@ -248,3 +248,23 @@ fn nobody_writes_to_a_group_that_is_older_than_the_record() {
         (0..4).for_each(|_| story.heartbeats(Story::ALL));
     });
 }
+
+#[test]
+fn a_member_that_has_come_and_gone_since_the_back_up_discards_its_shard() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write_large(holder);
+        story.step(Action::Backup);
+        story.replace(5, 6);
+        story.world.settle();
+        story.cut_off([6]);
+        story.replace(5, 7);
+        story.world.settle();
+
+        // Server 5 has heard of both moves, so only 6 has a record that names 6.
+        story.heartbeats(Story::ALL);
+        story.step(Action::Restore);
+        story.world.settle();
+        (0..4).for_each(|_| story.heartbeats(Story::ALL));
+    });
+}

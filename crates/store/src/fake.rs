@@ -123,6 +123,7 @@ impl FakeDisk {
     }
 
     /// Runs the task that has waited longest, provided that none has been run at random since it came.
+    #[cfg(test)]
     pub fn step_in_order(&self) {
         let task = self.waiting.lock().unwrap().remove(0);
         self.finished.lock().unwrap().push(task.run());
@@ -145,12 +146,21 @@ impl FakeDisk {
         true
     }
 
+    #[cfg(feature = "simulated")]
+    pub fn waiting(&self) -> usize {
+        self.waiting.lock().unwrap().len()
+    }
+
+    pub fn forget_waiting(&self) {
+        self.waiting.lock().unwrap().clear();
+    }
+
     /// Ends the process, some of whose writes still land. If the power goes too, so may all that was
     /// not synced.
     pub fn crash(&self, loses_power: bool) {
         self.state().is_dying = true;
         while self.state().random.random_bool(0.8) && self.step() {}
-        self.waiting.lock().unwrap().clear();
+        self.forget_waiting();
         self.finished.lock().unwrap().clear();
         self.state().is_dying = false;
         if loses_power {
@@ -265,7 +275,8 @@ impl File for FakeFile {
 
     fn write(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         let fails = |state: &State| {
-            state.fails_writes || state.fails_writes_of_slots && self.name != super::JOURNAL
+            state.fails_writes
+                || state.fails_writes_of_slots && self.name != crate::journal::FILE_NAME
         };
         if fails(&self.state.lock().unwrap()) {
             return Err(io::Error::from_raw_os_error(libc::EIO));

@@ -1,0 +1,31 @@
+//! How a clone stands to its parent.
+
+use stonework_control::ParentView;
+use stonework_map::{BLOCK_BYTES, View, VolumeId};
+
+use crate::registry::Registry;
+
+/// What an admin is told of the parent of one of the volume's commits.
+pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Option<ParentView> {
+    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
+    let ancestor = volume.ancestors().last().filter(|_| view.inherits)?;
+    let parent = registry
+        .volumes
+        .get(&ancestor.volume)
+        .filter(|it| !it.is_deleted);
+    let is_named = parent.is_some_and(|it| {
+        it.record.snapshot(ancestor.pin).is_some() && !it.deleted_snapshots.contains(&ancestor.pin)
+    });
+
+    let is_flattening = entry.wanted_flattening.unwrap_or(volume.is_flattening());
+    let blocks = volume
+        .ancestry
+        .flattened_blocks
+        .unwrap_or(0)
+        .min(volume.blocks());
+    Some(ParentView {
+        volume: parent.map(|it| it.name.clone()),
+        snapshot: is_named.then(|| registry.subject_name(ancestor.volume, Some(ancestor.pin))),
+        flattened_bytes: is_flattening.then_some(blocks * BLOCK_BYTES as u64),
+    })
+}
