@@ -28,6 +28,7 @@ mod records;
 mod recovery;
 mod registry;
 mod regrouping;
+mod report_limit;
 mod requests;
 mod retirements;
 mod rights;

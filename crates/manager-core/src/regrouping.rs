@@ -19,8 +19,8 @@ use crate::heartbeats::Heartbeats;
 use crate::liveness::Liveness;
 use crate::new_volumes::Introductions;
 use crate::planner::Planner;
-use crate::registry::Registry;
-use crate::requests::volumes::check_reports_have_room;
+use crate::registry::{Registry, most_used};
+use crate::report_limit::check_reports_have_room;
 use crate::spreading;
 
 /// The groups that volumes are to have, until their records do.
@@ -86,15 +86,6 @@ impl Regroupings {
     fn groups_of(&self, registry: &Registry, id: VolumeId) -> Vec<GroupId> {
         (self.0.get(&id).cloned()).unwrap_or_else(|| registry.volumes[&id].placed_groups())
     }
-}
-
-/// Each of these groups once, the most frequent first.
-pub(crate) fn most_used(groups: impl Iterator<Item = GroupId>) -> Vec<GroupId> {
-    let mut counts = BTreeMap::<GroupId, usize>::new();
-    groups.for_each(|it| *counts.entry(it).or_default() += 1);
-    let mut groups = Vec::from_iter(counts.keys().copied());
-    groups.sort_by_key(|it| std::cmp::Reverse(counts[it]));
-    groups
 }
 
 /// The node that alone has the volume attached, and may write it. An import's own client is no host.

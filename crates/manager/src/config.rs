@@ -10,8 +10,6 @@ use stonework_control::{ConfigError, beside, read_toml, units};
 use stonework_map::PublicKey;
 use stonework_observe::MetricsToken;
 
-use crate::database::Etcd;
-use crate::service::Error;
 use crate::web::WebConfig;
 
 /// The manager's TOML file. Paths are relative to it.
@@ -147,15 +145,6 @@ impl Config {
             web: None,
             api: None,
         }
-    }
-
-    /// Refuses what a start would refuse, short of opening the database and the ports.
-    pub fn check(&self) -> Result<(), Error> {
-        self.web.as_ref().map(WebConfig::load).transpose()?;
-        self.metrics_token()?;
-        self.api.as_ref().map(ApiConfig::tls).transpose()?;
-        self.etcd.as_ref().map(Etcd::new).transpose()?;
-        Ok(())
     }
 
     pub(crate) fn metrics_token(&self) -> Result<Option<MetricsToken>, crate::web::WebError> {

@@ -21,7 +21,7 @@ pub(crate) enum Disk {
 
 /// What a disk would have after a power cut.
 pub(crate) enum Image {
-    Model(Memory),
+    Model(Box<Memory>),
     Real(SimulatedDisk),
 }
 
@@ -29,7 +29,7 @@ impl Image {
     pub fn empty(is_real: bool, rng: &mut ChaCha8Rng) -> Self {
         match is_real {
             true => Self::Real(SimulatedDisk::new(rng.random())),
-            false => Self::Model(Memory::default()),
+            false => Self::Model(Box::default()),
         }
     }
 
@@ -55,7 +55,7 @@ impl Disk {
 
     pub fn image(&self) -> Image {
         match self {
-            Self::Model(memory) => Image::Model(memory.after_crash(0)),
+            Self::Model(memory) => Image::Model(memory.after_crash(0).into()),
             Self::Real(_, device) => Image::Real(device.copy()),
         }
     }

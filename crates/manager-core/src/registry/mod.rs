@@ -48,6 +48,7 @@ use self::attachments::VolumeAttachments;
 pub(crate) use self::events::{Event, RecordRef};
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::namesakes::provisional_node_name;
+pub(crate) use self::nodes::most_used;
 pub(crate) use self::state::{
     ApiTokenEntry, AttachmentEntry, Capacity, Intent, NodeEntry, ServerEntry, Target, TokenEntry,
     VolumeEntry, log_members, members, next, sources,

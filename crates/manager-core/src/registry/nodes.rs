@@ -1,6 +1,6 @@
 //! The entries of gateways, library clients and admins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{AttachmentId, Refusal, Role};
 use stonework_map::{Grants, GroupId, PublicKey, VolumeId};
@@ -8,7 +8,15 @@ use stonework_map::{Grants, GroupId, PublicKey, VolumeId};
 use super::{AttachmentEntry, Event, NodeEntry, Principal, Registry};
 use crate::audit::audit;
 use crate::names;
-use crate::regrouping::most_used;
+
+/// Each of these groups once, the most frequent first.
+pub(crate) fn most_used(groups: impl Iterator<Item = GroupId>) -> Vec<GroupId> {
+    let mut counts = BTreeMap::<GroupId, usize>::new();
+    groups.for_each(|it| *counts.entry(it).or_default() += 1);
+    let mut groups = Vec::from_iter(counts.keys().copied());
+    groups.sort_by_key(|it| std::cmp::Reverse(counts[it]));
+    groups
+}
 
 impl Registry {
     /// The node's attachments, or a refusal if there is no such node.

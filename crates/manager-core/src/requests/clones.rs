@@ -13,6 +13,7 @@ use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
 use crate::registry::{Registry, log_members};
+use crate::report_limit::check_reports_have_room;
 use crate::status::parent_of;
 
 pub(crate) fn create(
@@ -65,7 +66,7 @@ pub(crate) fn create(
         )));
     }
     let inherited = ancestors.iter().flat_map(|it| &it.catalogs);
-    volumes::check_reports_have_room(registry, inherited.map(|&(group, _)| group))?;
+    check_reports_have_room(registry, inherited.map(|&(group, _)| group))?;
 
     let spec = VolumeSpec {
         name: name.clone(),
