@@ -36,3 +36,5 @@ Neither has a fix within this protocol:
 **Tests.** `dead_sharers::` in the simulator, with the mutants `ignores_signed_times`, `never_wary` and `few_deniers`, and `a_dead_sharers_write_lands_on_a_later_acknowledged_one.py`.
 A wary reader hid ten older mutants, so their stories now also have a closer, or an entry at one member. `denies_superseded` now only stalls a read, so it has a story of its own, and random seeds no longer have to catch it.
 `few_times` and `low_time` need a timestamp far ahead, and `low_candidate` also ignores signed entries. Entries 2464 to 2467 tell what this fix broke, and 2620 and 2621 what it missed.
+
+**Fixed since** by [3020](3020-a-shared-write-announces-itself.md). The tests keep their fault, and assert the promise.

@@ -12,4 +12,4 @@ It also no longer starts again for a writer that was attached before itself, or 
 **Cost.** A fetch waits for q answers in place of k, for at most 5 ms or as long again as it has taken.
 
 **Tests.** `a_read_that_meets_a_write_in_flight_takes_two_rounds`, and `a_fetched_entry_needs_no_write_back_only_if_five_members_have_it` with the mutant `few_keepers`.
-`too_many_reads_of_hot_blocks_take_three_rounds.py` measures the share, which depends on the machine's load. Its command gave 95.6 and 96.6% before the fix, and at least 99.3% in three runs with the first half of it, alternately on one busy machine.
+`too_many_reads_of_hot_blocks_take_four_rounds.py` measures the share, which depends on the machine's load. Its command gave 95.6 and 96.6% before the fix, and at least 99.3% in three runs with the first half of it, alternately on one busy machine.

@@ -21,3 +21,5 @@ With no manager it gives up after four seconds, as in [2302](2302-a-dead-sharers
 **What remains** is [2840](2840-a-write-of-a-block-lands-beneath-one-of-its-sectors.md).
 
 **Tests.** `two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors` with the mutant `collects_once`, and `a_writer_that_keeps_changing_a_sector_does_not_detain_a_reader_of_its_block`.
+
+**Fixed since** by [3020](3020-a-shared-write-announces-itself.md). `two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors` now also plays without a manager.

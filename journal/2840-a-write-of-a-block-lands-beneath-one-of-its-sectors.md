@@ -17,3 +17,5 @@ as Herlihy showed for multiple assignment. No protocol does that and always ends
 | Members refuse an entry below one that was read | If only some refuse, a reader may have returned it, so only a close can say whether to repeat it. It changes the protocol, and every race would need a manager. |
 
 **Test.** `a_write_of_a_block_and_one_of_its_sector_have_one_order`, which is expected to fail.
+
+**Fixed since** by [3020](3020-a-shared-write-announces-itself.md). The tests keep their fault, and assert the promise.

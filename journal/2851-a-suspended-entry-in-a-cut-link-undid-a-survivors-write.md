@@ -14,3 +14,5 @@
 
 **Tests.** `a_suspended_entry_that_is_still_on_its_way_does_not_land_on_a_survivors_write`, and `lab/reproducers/finds/writes/a_suspended_entry_in_a_cut_link_undoes_a_survivors_write.py`, which still fails with `unix`.
 `nor_does_one_whose_gateway_is_cut_off_from_the_manager` is expected to fail.
+
+**Fixed since** by [3020](3020-a-shared-write-announces-itself.md). The tests keep their fault, and assert the promise.

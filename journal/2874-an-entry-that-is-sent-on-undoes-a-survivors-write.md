@@ -20,3 +20,5 @@
 
 **Tests.** `the_entry_of_a_sharer_that_died_unseen_does_not_land_on_a_survivors_write` with the mutant `sends_halted_entries`, and `a_live_sharers_halted_entry_is_stored_without_the_manager`.
 `an_abandoned_entry_does_not_land_on_a_survivors_write_without_the_manager` is expected to fail.
+
+**Fixed since** by [3020](3020-a-shared-write-announces-itself.md). The tests keep their fault, and assert the promise.

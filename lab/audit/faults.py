@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGSTOP
 import nbd
 
 SERVER_LIES = "silent stutter corrupt stale zeros forget invent equivocate bad-tags garbage random".split()
-CLIENT_LIES = """mixed-blocks wrong-fingerprints junk-hashes partial-commit never-commit forged-tags replayed-tags
+CLIENT_LIES = """mixed-blocks wrong-fingerprints junk-hashes partial-commit never-commit only-announce forged-tags replayed-tags
     largest-stamp flood never-read read-only deposed other-volume no-grant""".split()
 
 

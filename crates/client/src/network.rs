@@ -287,6 +287,7 @@ impl Network {
         if let Some(at) = self.mailbox.take_watch() {
             self.driver.handle_watch(self.links.time_at(at));
         }
+        (self.context()).set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         while let Ok((attachment, message)) = self.inbox.try_recv() {
             self.handle_message(attachment, message);
         }

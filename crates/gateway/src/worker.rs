@@ -269,7 +269,7 @@ impl Worker {
                 .session
                 .is_hopeless(&write.ticket)
             {
-                write.ticket.progress.orphan();
+                write.ticket.progress.abandon();
             }
         }
     }

@@ -138,10 +138,11 @@ impl Index {
         first(deleted, runs).await
     }
 
-    /// Whether closes have given all these sectors this stamp or higher ones. It is `None` if a holder's
+    /// What the stamps say of a shared entry with these sectors and this stamp. It is `None` if a holder's
     /// commit has discarded the stamps of that log.
-    pub async fn is_stamped(&self, sectors: Range<u64>, stamp: Stamp) -> Option<bool> {
-        self.look(async |tree| stamps::reach(tree, sectors.clone(), stamp).await)
+    pub async fn fate(&self, sectors: Range<u64>, stamp: Stamp) -> Option<crate::Fate> {
+        let unit = self.0.session.volume().block_bytes as u64 / stonework_map::SECTOR_BYTES as u64;
+        self.look(async |tree| stamps::fate(tree, sectors.clone(), unit, stamp).await)
             .await
     }
 

@@ -54,7 +54,7 @@ pub use cache::PageCache;
 pub use difference::Difference;
 pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
 pub use root::Hints;
-pub use stamps::Stamp;
+pub use stamps::{Fate, Stamp};
 
 /// What a run of the volume's blocks holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,9 +22,9 @@ use crate::walk::{Sight, Walk};
 /// The address of the first sector's stamp, which lies above every block.
 pub(crate) const BASE: u64 = 1 << 44;
 
-/// The log and the timestamp of a shared entry.
+/// The log and the number of a shared entry.
 ///
-/// Entries with equal stamps need not be told apart. Neither had ended when the other began, so the one
+/// Entries with equal stamps need not be told apart. Neither had been announced when the other began, so the one
 /// that a close has not kept counts as overwritten by the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs)]
@@ -45,23 +45,55 @@ pub(crate) fn extent((sectors, stamp): (Range<u64>, Stamp)) -> Extent {
     )
 }
 
-/// See [`Index::is_stamped`](crate::Index::is_stamped).
-pub(crate) async fn reach(tree: &Rc<Tree>, sectors: Range<u64>, least: Stamp) -> Option<bool> {
-    if least.log < tree.view().stamped_since {
+/// What has become of a shared entry whose log was closed before a quorum had acknowledged it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// A sector has a lower stamp. An entry that anybody has read leaves none, so this one has had no effect at all.
+    Dropped,
+    /// The entry was kept, or each of its blocks was overwritten all at once, or by writes that it can precede.
+    Done,
+    /// Later logs have overwritten a block piece by piece. The entry may have been dropped, and a reader may then have
+    /// seen some of those pieces beside older contents, which would leave it no place in the block's order.
+    Unknown,
+}
+
+/// See [`Index::fate`](crate::Index::fate).
+pub(crate) async fn fate(
+    tree: &Rc<Tree>,
+    sectors: Range<u64>,
+    unit_sectors: u64,
+    own: Stamp,
+) -> Option<Fate> {
+    if own.log < tree.view().stamped_since {
         return None;
     }
     let addresses = BASE + sectors.start..BASE + sectors.end;
     let mut walk = Walk::new(tree, std::slice::from_ref(&addresses), Priority::Guest);
-    let mut all_reach = true;
-    while all_reach && !walk.is_finished() {
-        walk.advance(|sight| {
-            if let Sight::Extent(extent) = sight
-                && (extent.start == addresses.start || !mutant!(stamps_by_one_sector))
+    let (mut is_dropped, mut is_mixed, mut last) = (false, false, None);
+    while !is_dropped && !walk.is_finished() {
+        walk.advance(|sight| match sight {
+            Sight::Extent(extent)
+                if extent.start == addresses.start || !mutant!(stamps_by_one_sector) =>
             {
-                all_reach &= matches!(extent.value, Value::Stamp(stamp) if stamp >= least);
+                let Value::Stamp(stamp) = extent.value else {
+                    return is_dropped = true;
+                };
+                is_dropped |= stamp < own;
+                is_mixed |= last.replace(stamp).is_some_and(|last: Stamp| {
+                    last != stamp
+                        && last.max(stamp).log > own.log
+                        && !extent.start.is_multiple_of(unit_sectors)
+                });
             }
+            _ => {}
         })
         .await;
     }
-    Some(all_reach)
+    Some(
+        match (is_dropped, is_mixed && !mutant!(trusts_mixed_stamps)) {
+            (true, _) => Fate::Dropped,
+            (false, false) => Fate::Done,
+            (false, true) => Fate::Unknown,
+        },
+    )
 }

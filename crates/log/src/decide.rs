@@ -6,8 +6,8 @@
 //!
 //! Within the fault bound, q answers are enough. But a member that has acknowledged falsely and another
 //! that lies later would make an entry look unacknowledged, and the last member could tell otherwise. So
-//! where the answers leave that possible, a closer waits a while for the rest. So does a reader whose answers
-//! leave it possible that the entry will count later.
+//! where the answers leave that possible, a closer waits a while for the rest. So does a reader, as long as
+//! the entry can still count. A reader concludes nothing from an entry that does not.
 
 use std::cell::OnceCell;
 use std::time::Duration;
@@ -17,9 +17,10 @@ use stonework_map::{LogCode, Misbehaviour, Position, ServerId, Volume};
 use stonework_mutant::mutant;
 use stonework_seal::{EntrySeal, Fragment};
 use stonework_task::{Answer, Round, Session, Time};
-use stonework_wire::{Author, Body, EntryHeader, EntryName, Priority, Refusal, Replica, Reply};
+use stonework_wire::{Author, Body, EntryHeader, EntryName, Priority, Replica, Reply};
 
-use crate::replica;
+use crate::shared::Refusers;
+use crate::{SharedLog, replica};
 
 /// How long a whole close waits for members beyond a quorum that are not known to be down.
 const SLACK: Duration = Duration::from_secs(2);
@@ -30,34 +31,29 @@ const SALVAGE_SLACK: Duration = Duration::from_secs(10);
 /// The longest that a reader waits for members beyond a quorum, before it looks at the time and asks again.
 const READERS_SLACK: Duration = Duration::from_millis(250);
 
-/// An open log has moved on, and what a reader has asked for is gone. The reader starts again.
-pub(crate) struct Overtaken;
-
 /// Who asks the members.
-pub(crate) enum Asker {
+pub(crate) enum Asker<'a> {
     /// The time is when its slack ends, and is set when it first waits for more than a quorum.
     Closer(OnceCell<Time>),
-    /// It gives up this long after a member has said `Collected`, since that may be a lie. It waits as long
-    /// for members beyond a quorum, up to [`READERS_SLACK`].
-    Reader(Duration),
+    /// It waits this long for members beyond a quorum, up to [`READERS_SLACK`].
+    Reader(&'a SharedLog, Duration),
 }
 
 /// The questions of one asker to the log of one record.
 pub(crate) struct Inquiry<'a> {
     pub session: &'a Session,
     pub volume: &'a Volume,
-    pub asker: Asker,
+    pub asker: Asker<'a>,
 }
 
 /// One question to all members.
-pub(crate) struct Poll {
+pub(crate) struct Poll<'a> {
     round: Round,
     asked_at: Time,
     /// The members that have not replied.
     silent: Vec<ServerId>,
-    /// The members that have said `Collected`, and when the first did.
-    collectors: Vec<ServerId>,
-    collected_at: Time,
+    /// For a reader.
+    refusers: Option<Refusers<'a>>,
     /// The replies that were valid.
     pub answers: usize,
 }
@@ -97,28 +93,19 @@ impl Tally {
             deniers: 0,
         }
     }
-
-    /// Whether fewer than k members have the entry, even if f of those that deny it lie.
-    pub fn is_refuted(&self, code: LogCode) -> bool {
-        self.deniers >= code.quorum() - usize::from(mutant!(few_deniers))
-    }
 }
 
-impl Inquiry<'_> {
+impl<'a> Inquiry<'a> {
     pub fn code(&self) -> LogCode {
         self.volume.code.log()
     }
 
     /// The entry, if it counts. `question` asks a member for it.
-    pub async fn decide(
-        &self,
-        tally: &mut Tally,
-        question: Body,
-    ) -> Result<Option<Counted>, Overtaken> {
+    pub async fn decide(&self, tally: &mut Tally, question: Body) -> Option<Counted> {
         let mut poll = self.ask_all(question);
         let quorum = match self.asker {
             Asker::Closer(_) => self.volume.closing_quorum(),
-            Asker::Reader(_) => self.code().quorum(),
+            Asker::Reader(..) => self.code().quorum(),
         };
         let needed = quorum - usize::from(mutant!(few_verdicts));
         tally.fragments.clear();
@@ -127,11 +114,9 @@ impl Inquiry<'_> {
         loop {
             let is_in_doubt = match self.asker {
                 Asker::Closer(_) => self.is_doubtful(tally.holders),
-                Asker::Reader(_) => !tally.is_refuted(self.code()),
+                Asker::Reader(..) => tally.holders + poll.silent.len() >= self.code().data(),
             };
-            let Some(answer) = self.next(&mut poll, needed, is_in_doubt).await? else {
-                return Ok(None);
-            };
+            let answer = self.next(&mut poll, needed, is_in_doubt).await?;
             let (position, payload) = (answer.index as Position, answer.payload);
             let taken = match answer.result {
                 Ok(Reply::Fragment { header, seal }) if self.volume.log.sharing.is_none() => {
@@ -151,10 +136,10 @@ impl Inquiry<'_> {
                 Ok(None) => poll.answers += self.weight(answer.index),
                 Ok(Some(counted)) => {
                     let is_stored = self.is_stored(&mut poll, tally).await;
-                    return Ok(Some(Counted {
+                    return Some(Counted {
                         is_stored,
                         ..counted
-                    }));
+                    });
                 }
                 Err(misbehaviour) => self.reject(&mut poll, answer.server, misbehaviour),
             }
@@ -163,8 +148,8 @@ impl Inquiry<'_> {
 
     /// Whether q members have an entry that has just been found to count. One that was in flight a round ago usually
     /// has arrived by now. A liar's word is worth as much here as its acknowledgement of a write-back would be.
-    async fn is_stored(&self, poll: &mut Poll, tally: &mut Tally) -> bool {
-        let (Asker::Reader(patience), true) = (&self.asker, tally.needs_author) else {
+    async fn is_stored(&self, poll: &mut Poll<'_>, tally: &mut Tally) -> bool {
+        let (Asker::Reader(_, patience), true) = (&self.asker, tally.needs_author) else {
             return false;
         };
         let needed = self.code().quorum() - usize::from(mutant!(few_keepers));
@@ -236,7 +221,7 @@ impl Inquiry<'_> {
     /// What the answer of the member at this position adds to a quorum.
     pub fn weight(&self, position: usize) -> usize {
         let is_lost = self.volume.log.lost_members.contains(position as Position);
-        usize::from(!is_lost || matches!(self.asker, Asker::Reader(_)))
+        usize::from(!is_lost || matches!(self.asker, Asker::Reader(..)))
     }
 
     /// Whether so many members have an entry that it is no liar's invention, and yet too few to count.
@@ -244,7 +229,7 @@ impl Inquiry<'_> {
         (self.code().faults() + 1..self.code().data()).contains(&members) && !mutant!(no_slack)
     }
 
-    pub fn ask_all(&self, body: Body) -> Poll {
+    pub fn ask_all(&self, body: Body) -> Poll<'a> {
         let mut round = self.session.round(Priority::Guest);
         let members = &self.volume.log.members;
         let silent: Vec<_> = members.iter().map(|seat| seat.server).collect();
@@ -255,8 +240,10 @@ impl Inquiry<'_> {
             round,
             asked_at: self.session.context().now(),
             silent,
-            collectors: Vec::new(),
-            collected_at: Time::ZERO,
+            refusers: match self.asker {
+                Asker::Reader(log, _) => Some(Refusers::new(log)),
+                Asker::Closer(_) => None,
+            },
             answers: 0,
         }
     }
@@ -264,10 +251,10 @@ impl Inquiry<'_> {
     /// The next answer, or `None` if the poll is over.
     pub async fn next(
         &self,
-        poll: &mut Poll,
+        poll: &mut Poll<'_>,
         needed: usize,
         is_in_doubt: bool,
-    ) -> Result<Option<Answer>, Overtaken> {
+    ) -> Option<Answer> {
         let context = self.session.context();
         let mut before = async |end: Time| {
             let left = end.saturating_sub(context.now());
@@ -286,37 +273,22 @@ impl Inquiry<'_> {
             {
                 before(*slack_ends.get_or_init(|| context.now() + SLACK)).await
             }
-            Asker::Reader(patience) if poll.answers >= needed && is_in_doubt => {
+            Asker::Reader(_, patience) if poll.answers >= needed && is_in_doubt => {
                 before(context.now() + READERS_SLACK.min(*patience)).await
             }
             _ if poll.answers >= needed => None,
-            Asker::Reader(_) if poll.collectors.len() > self.code().faults() => {
-                return Err(Overtaken);
-            }
-            Asker::Reader(patience) if !poll.collectors.is_empty() => {
-                Some((before(poll.collected_at + *patience).await).ok_or(Overtaken)?)
-            }
             _ => Some(poll.round.next().await),
-        };
+        }?;
 
-        let Some(answer) = answer else {
-            return Ok(None);
-        };
         match answer.result {
             Ok(_) => poll.silent.retain(|&server| server != answer.server),
-            Err(Refusal::Collected) if !poll.collectors.contains(&answer.server) => {
-                if poll.collectors.is_empty() {
-                    poll.collected_at = context.now();
-                }
-                poll.collectors.push(answer.server);
-            }
-            Err(_) => {}
+            Err(_) => poll.refusers.iter_mut().for_each(|it| it.note(&answer)),
         }
-        Ok(Some(answer))
+        Some(answer)
     }
 
     /// Accuses the giver of the poll's last answer, and asks it again.
-    pub fn reject(&self, poll: &mut Poll, server: ServerId, misbehaviour: Misbehaviour) {
+    pub fn reject(&self, poll: &mut Poll<'_>, server: ServerId, misbehaviour: Misbehaviour) {
         self.accuse(server, misbehaviour);
         if !mutant!(asks_a_liar_once) {
             poll.round.reject();

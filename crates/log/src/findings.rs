@@ -4,10 +4,10 @@
 //! that fetched all its entries at once, or kept them, could take hundreds of MiB.
 //!
 //! **Rule.** A read has no more entries in flight than it would need if none overlapped. Of each it keeps only the
-//! sectors that it was asked for, and for which no higher entry is known.
+//! sectors that it returns.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -17,124 +17,112 @@ use stonework_mutant::mutant;
 use stonework_task::{Lane, Room, Window};
 use stonework_wire::{Named, Sectors};
 
-use crate::Tops;
-
 /// What a shared log says about the first of some sectors.
 pub struct Reading {
-    /// It covers the sectors below this, which are at least [`MAX_RUNS`](stonework_wire::Ask::MAX_RUNS) or all.
+    /// It covers the sectors below this, which are at least [`MAX_RUNS`](stonework_wire::Ask::MAX_RUNS) from the
+    /// start of their first block, or all.
     pub end: u64,
-    /// Each sector has the highest of these that covers it, or else the contents of the last commit. An
-    /// entry that was found for one sector applies to the others too, so no write is seen in part.
+    /// The ascending runs that entries have changed. The other sectors are as in the last commit.
     ///
-    /// If no data were wanted, the entries that write may never take effect.
-    pub entries: BTreeSet<Named>,
-    /// What those entries make of the sectors, if data were wanted. The runs ascend, and a trim has no bytes.
+    /// A trim has no bytes. Nor has a write if no data were wanted, and it may then never take effect.
     pub runs: Vec<(Sectors, Bytes)>,
     /// The round trips that it has taken.
     pub rounds: u32,
     /// What the runs are charged to.
-    pub room: Room,
+    pub room: Option<Room>,
 }
 
 pub(crate) struct Findings {
     code: LogCode,
     sectors: Range<u64>,
-    wants_data: bool,
     in_flight: Rc<Lane>,
-    entries: RefCell<BTreeSet<Named>>,
-    tops: RefCell<Tops<Named>>,
-    /// All the sectors, once an entry has written any.
-    contents: RefCell<Vec<u8>>,
+    /// By their starts.
+    runs: RefCell<BTreeMap<u64, (Sectors, Bytes)>>,
 }
 
 impl Findings {
-    pub fn new(code: LogCode, sectors: Range<u64>, wants_data: bool) -> Self {
+    pub fn new(code: LogCode, sectors: Range<u64>) -> Self {
         // A lane takes half of its window.
         let window_bytes = 2 * max_fetched_bytes(code, &sectors);
         mutant!(fetches_all_at_once => let window_bytes = usize::MAX);
         Self {
             code,
             sectors,
-            wants_data,
             in_flight: Window::new(window_bytes).lane(),
-            entries: RefCell::default(),
-            tops: RefCell::default(),
-            contents: RefCell::default(),
+            runs: RefCell::default(),
         }
     }
 
-    /// What these entries take if they are all in flight at once.
-    pub fn fetched_bytes<'a>(&self, entries: impl IntoIterator<Item = &'a Named>) -> usize {
-        let written =
-            (entries.into_iter().map(|it| it.sectors)).filter(|it| self.wants_data && !it.is_trim);
-        let sectors = written.map(|it| it.end.saturating_sub(it.start).min(Sectors::MAX_WRITTEN));
-        with_fragments(self.code, sectors.sum())
-    }
-
-    /// The memory that the read needs for entries of so many [fetched bytes](Self::fetched_bytes).
-    pub fn needed_bytes(&self, fetched_bytes: usize) -> usize {
-        match fetched_bytes.min(max_fetched_bytes(self.code, &self.sectors)) {
+    /// The memory that the read needs to fetch these entries.
+    pub fn needed_bytes(&self, entries: &[Named]) -> usize {
+        let all: usize = entries.iter().map(|it| self.fetched_bytes(it)).sum();
+        match all.min(max_fetched_bytes(self.code, &self.sectors)) {
             0 => 0,
-            in_flight => in_flight + self.offset(self.sectors.end),
+            in_flight => {
+                in_flight + (self.sectors.end - self.sectors.start) as usize * SECTOR_BYTES
+            }
         }
     }
 
     /// Waits until the entry may be in flight, which it is until the result is dropped.
     pub async fn turn_of(&self, named: &Named) -> Room {
-        self.in_flight.take(self.fetched_bytes([named])).await
+        self.in_flight.take(self.fetched_bytes(named)).await
     }
 
-    /// Adds an entry that counts. It needs its payload only if data are wanted.
-    pub fn add(&self, named: Named, payload: &[u8]) {
-        self.entries.borrow_mut().insert(named);
-        if !self.wants_data {
-            return;
-        }
-        let (mut tops, mut contents) = (self.tops.borrow_mut(), self.contents.borrow_mut());
-        let Sectors { start, end, .. } = named.sectors;
-        let asked = start.max(self.sectors.start)..end.min(self.sectors.end);
-        if asked.is_empty() {
-            return;
-        }
-        tops.raise(asked.clone(), named);
-
-        let written = (tops.runs(asked)).filter(|(_, top)| **top == named && !top.sectors.is_trim);
-        for (run, _) in written {
-            contents.resize(self.offset(self.sectors.end), 0);
-            let target = &mut contents[self.offset(run.start)..self.offset(run.end)];
-            let source = &payload[(run.start - start) as usize * SECTOR_BYTES..];
-            target.copy_from_slice(&source[..target.len()]);
-        }
+    /// Gives a run the contents of an entry of these sectors, which cover it.
+    pub fn add(&self, run: Range<u64>, entry: Sectors, payload: &Bytes) {
+        let offset = |sector: u64| (sector - entry.start) as usize * SECTOR_BYTES;
+        let data = match entry.is_trim || entry.range() == run {
+            true => payload.clone(),
+            false => Bytes::copy_from_slice(&payload[offset(run.start)..offset(run.end)]),
+        };
+        self.insert(run, entry.is_trim, data);
     }
 
-    pub fn into_reading(self, end: u64, rounds: u32, room: Room) -> Reading {
-        let (tops, contents) = (self.tops.take(), Bytes::from(self.contents.take()));
-        let runs = tops.runs(self.sectors.clone()).map(|(run, top)| {
-            let (Range { start, end }, is_trim) = (run, top.sectors.is_trim);
-            let data = match is_trim {
-                true => Bytes::new(),
-                false => contents.slice(self.offset(start)..self.offset(end)),
-            };
-            (
-                Sectors {
-                    start,
-                    end,
-                    is_trim,
-                },
-                data,
-            )
+    /// Notes a run that needs no bytes.
+    pub fn add_unread(&self, run: Range<u64>, is_trim: bool) {
+        self.insert(run, is_trim, Bytes::new());
+    }
+
+    /// Drops the runs that begin in these sectors.
+    pub fn forget(&self, sectors: Range<u64>) {
+        let mut runs = self.runs.borrow_mut();
+        runs.extract_if(sectors, |_, _| true).for_each(drop);
+    }
+
+    pub fn into_reading(self, end: u64, rounds: u32, room: Option<Room>) -> Reading {
+        let mut runs = Vec::from_iter(self.runs.into_inner().into_values());
+        runs.dedup_by(|(next, _), (last, _)| {
+            let is_one_trim = last.is_trim && next.is_trim && last.end == next.start;
+            if is_one_trim {
+                last.end = next.end;
+            }
+            is_one_trim
         });
         Reading {
             end,
-            runs: runs.collect(),
-            entries: self.entries.take(),
+            runs,
             rounds,
             room,
         }
     }
 
-    fn offset(&self, sector: u64) -> usize {
-        (sector - self.sectors.start) as usize * SECTOR_BYTES
+    fn insert(&self, Range { start, end }: Range<u64>, is_trim: bool, data: Bytes) {
+        let sectors = Sectors {
+            start,
+            end,
+            is_trim,
+        };
+        self.runs.borrow_mut().insert(start, (sectors, data));
+    }
+
+    /// The name may be a liar's.
+    fn fetched_bytes(&self, Named { sectors, .. }: &Named) -> usize {
+        let written = sectors
+            .end
+            .saturating_sub(sectors.start)
+            .min(Sectors::MAX_WRITTEN);
+        with_fragments(self.code, if sectors.is_trim { 0 } else { written })
     }
 }
 

@@ -9,6 +9,7 @@
 //! What a payload means is the caller's business. No call here fails: one that cannot succeed, because
 //! the log is fenced or its members are away, waits until the caller drops it.
 
+mod announce;
 mod append;
 mod current;
 mod decide;
@@ -19,8 +20,10 @@ mod recover;
 pub mod replica;
 mod shared;
 mod shared_read;
+mod survey;
 mod tops;
 
+pub use announce::Announced;
 pub use append::{Entry, append, charge};
 pub use current::confirm_current;
 pub use fence_check::FenceCheck;

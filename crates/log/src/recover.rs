@@ -89,7 +89,7 @@ pub async fn drop_entries(session: &Session, generation: Generation, names: &[En
         });
         let needed = volume.closing_quorum();
         while poll.answers < needed {
-            let Ok(Some(answer)) = closer.next(&mut poll, needed, false).await else {
+            let Some(answer) = closer.next(&mut poll, needed, false).await else {
                 unreachable!("a closer's poll goes on until it has a quorum");
             };
             match answer.result {
@@ -112,7 +112,7 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
     loop {
         let is_doubtful = |&count: &usize| closer.is_doubtful(count);
         let is_in_doubt = poll.answers >= needed && listers.values().any(is_doubtful);
-        let Ok(Some(answer)) = closer.next(&mut poll, needed, is_in_doubt).await else {
+        let Some(answer) = closer.next(&mut poll, needed, is_in_doubt).await else {
             return listers;
         };
         match answer.result {
@@ -133,10 +133,7 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
 async fn fetch(closer: &Inquiry<'_>, entry: EntryName) -> Option<Recovered> {
     let log = closer.volume.log.id;
     let mut tally = Tally::new(entry, false);
-    let decision = closer.decide(&mut tally, Body::Fetch { log, entry });
-    let Ok(counted) = decision.await else {
-        unreachable!("only a reader is overtaken");
-    };
+    let counted = closer.decide(&mut tally, Body::Fetch { log, entry }).await;
     closer.session.note_progress();
     counted.map(|counted| Recovered {
         name: entry,

@@ -4,6 +4,8 @@
 //! by the same functions, whose verdict cannot change while its log is open. That is why an entry may
 //! reach beyond the volume, which can grow: the close cuts it short.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use stonework_map::{
     BLOCK_BYTES, Grant, LogCode, Misbehaviour, NodeKey, Position, PublicKey, SECTOR_BYTES, Signed,
@@ -17,7 +19,13 @@ use stonework_wire::{Author, EntryHeader, EntryKind, EntryName, Named, Replica, 
 /// The sectors in a block.
 pub const BLOCK_SECTORS: u64 = (BLOCK_BYTES / SECTOR_BYTES) as u64;
 
-/// What a shared entry's row has beyond a holder's: its author, its sender, and its mark as a floor.
+/// The sectors of the largest volume.
+pub const MAX_SECTORS: u64 = Volume::MAX_BYTES / SECTOR_BYTES as u64;
+
+/// Members take any number up to this one, whatever their clocks show. Counting from a guess never gets this far.
+pub const MAX_UNCHECKED_NUMBER: u64 = 1 << 60;
+
+/// What a shared entry takes beyond a holder's, mostly for its author.
 const AUTHOR_BYTES: u64 = 320;
 
 /// The entry's name and sectors, if its header and the length of its payload make sense.
@@ -26,17 +34,30 @@ pub fn named(replica: &Replica) -> Option<Named> {
     let EntryKind::Shared(sectors) = header.kind else {
         return None;
     };
-    let count = sectors.end.checked_sub(sectors.start)?;
-    let written = if sectors.is_trim { 0 } else { count };
-    let is_well_formed = header.number > 0
-        && count > 0
-        && sectors.end <= Volume::MAX_BYTES / SECTOR_BYTES as u64
-        && written <= Sectors::MAX_WRITTEN
-        && seal.payload_bytes() == written as usize * SECTOR_BYTES;
-    is_well_formed.then(|| Named {
+    let named = Named {
         name: header.name(seal),
         sectors,
-    })
+    };
+    let written = || (sectors.end - sectors.start) as usize * usize::from(!sectors.is_trim);
+    (is_well_formed(&named) && seal.payload_bytes() == written() * SECTOR_BYTES).then_some(named)
+}
+
+/// Whether an entry could have this number and these sectors.
+pub fn is_well_formed(&Named { name, sectors }: &Named) -> bool {
+    name.number > 0
+        && sectors.start < sectors.end
+        && sectors.end <= MAX_SECTORS
+        && (sectors.is_trim || sectors.end - sectors.start <= Sectors::MAX_WRITTEN)
+}
+
+/// The sectors in one of the volume's units, which its guests know as blocks.
+pub fn unit_sectors(volume: &Volume) -> u64 {
+    volume.unit_blocks() * BLOCK_SECTORS
+}
+
+/// All the sectors of the units that these touch, which end at [`MAX_SECTORS`] or before.
+pub fn whole_units(sectors: &Range<u64>, unit_sectors: u64) -> Range<u64> {
+    sectors.start - sectors.start % unit_sectors..sectors.end.next_multiple_of(unit_sectors)
 }
 
 /// The length of all the fragments of a replica.
@@ -109,7 +130,7 @@ pub fn writers_bytes(quota_bytes: u64) -> u64 {
 /// What so many fragments of a shared entry take of the log's quota. A unit counts in full however
 /// little of it changes, as it may in the close, so the quota also bounds what a close stores.
 pub fn shared_charge(volume: &Volume, sectors: Sectors, fragments: usize) -> u64 {
-    let unit = volume.unit_blocks() * BLOCK_SECTORS;
+    let unit = unit_sectors(volume);
     let touched = sectors.end.div_ceil(unit) - sectors.start / unit;
     let whole = (sectors.end / unit).saturating_sub(sectors.start.div_ceil(unit));
     let units = touched - if sectors.is_trim { whole } else { 0 };

@@ -1,44 +1,30 @@
-//! Writing to a shared log, in which each sector is a register with many writers.
+//! One client's use of a shared log, in which each block is a register with many writers.
 //!
-//! A write takes two rounds. The first finds a timestamp above that of every write or read that has
-//! ended, and of what a dead writer has left. It also proves that the log was open after the write began.
-//! The second stores the entry.
-//! Each member's acknowledgement has a tag for every other member. The writer passes those on, so that
-//! the members learn which entries a quorum has, and drop the older ones by themselves.
+//! A write [announces](crate::announce) its entry, and then stores it. Each member's acknowledgement has a tag for
+//! every other member. The writer passes those on, so that the members learn which entries a quorum has, and drop the
+//! older ones by themselves. The same message tells which of its writes have finished.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_map::{
-    AttachmentId, Grant, LogCode, NodeKey, Position, SECTOR_BYTES, Signed, Verified, Volume,
-};
+use stonework_map::{AttachmentId, LogCode, Position, Verified, Volume};
 use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
-use stonework_task::{Lane, Round, Session, Signal, Time, Window};
-use stonework_wire::{
-    Ask, Author, Body, EntryHeader, EntryKind, EntryName, Priority, Refusal, Replica, Reply,
-    Sectors, Tag,
-};
+use stonework_task::{Answer, Lane, Round, Session, Signal, Task, Time, Window, first};
+use stonework_wire::{Ask, Body, EntryName, Priority, Refusal, Replica, Reply, Sectors, Tag};
 
+use crate::announce::Writer;
 use crate::decide::Counted;
 use crate::replica::{self, shared_charge};
 
-/// Tags wait this long for the acknowledgements beyond a quorum, and then as long again for the tags of
-/// other entries, with which they share a message.
+/// Tags wait at least this long for the acknowledgements beyond a quorum, and then as long again for the tags of
+/// other entries, with which they share a message. They wait longer if the members are slow, which busy ones are.
 const TAGS_DELAY: Duration = Duration::from_millis(5);
 
 /// How long a client waits for a member whose answer it can do without.
-const PATIENCE: Duration = Duration::from_secs(1);
-
-/// How far a timestamp may be above the k-th highest. Each write in flight adds one at most, so only a liar's is
-/// further ahead. Members compare timestamps with nanoseconds, so a liar can delay a write by a millisecond.
-const MAX_LEAD: u64 = 1 << 20;
-
-/// A signed timestamp does not tell its log, so a lying member can show a writer any that an older log has had. Counting
-/// never gets this far, and every clock has passed it, so a timestamp up to this one is believed whatever its lead.
-const MAX_COUNTED_TIME: u64 = 1 << 48;
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The acknowledgements of one entry, each with its member's position.
 type Acknowledgements = Vec<(Position, Vec<Tag>)>;
@@ -49,15 +35,19 @@ pub(crate) struct State {
     pub volume: Verified<Volume>,
     /// Where reads take room for their answers.
     pub reads: Rc<Lane>,
+    pub writer: RefCell<Writer>,
     unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
+    /// Repeats the last tags that some member has not answered, for the sake of the finished writes in them.
+    reminder: RefCell<Option<Task<()>>>,
     /// The latest attachment that is known: the client's own, or one of which a read has found an entry.
     pub latest_author: Cell<AttachmentId>,
     /// How many logs in a row before this one the client has had closed for a doubt, and whether this one too.
     pub doubted_logs: Cell<u32>,
     pub is_doubted: Cell<bool>,
-    /// Since when a request has needed the log to be closed, and no manager has answered.
-    pub close_needed_at: Cell<Option<Time>>,
+    needs_close: Cell<bool>,
     changed: Signal,
+    /// Is notified when a round begins.
+    asking: Signal,
 }
 
 /// One client's use of one shared log. Cheap to clone.
@@ -78,12 +68,15 @@ impl SharedLog {
             session: session.clone(),
             volume: session.volume(),
             reads: answers.lane(),
+            writer: Writer::new(session.context().random()).into(),
+            reminder: RefCell::default(),
             unsent_tags: RefCell::default(),
             latest_author: Cell::new(own.unwrap_or_default()),
             doubted_logs: Cell::new(0),
             is_doubted: Cell::new(false),
-            close_needed_at: Cell::new(None),
+            needs_close: Cell::new(false),
             changed: Signal::default(),
+            asking: Signal::default(),
         }))
     }
 
@@ -104,7 +97,7 @@ impl SharedLog {
             };
             shared_charge(self.volume(), sectors, 1)
         };
-        let mut sectors = u64::from(self.volume().block_bytes) / SECTOR_BYTES as u64;
+        let mut sectors = replica::unit_sectors(self.volume());
         while sectors < Sectors::MAX_WRITTEN && 8 * charge(2 * sectors) <= quota {
             sectors *= 2;
         }
@@ -117,15 +110,8 @@ impl SharedLog {
 
     /// Notes that a request cannot go on in this log.
     pub fn ask_for_close(&self) {
-        let now = self.0.session.context().now();
-        self.0.close_needed_at.update(|at| at.or(Some(now)));
+        self.0.needs_close.set(true);
         self.0.changed.notify();
-    }
-
-    /// Notes that a manager has answered the petition for a close, so that readers go on waiting for it.
-    pub fn note_managers_answer(&self) {
-        let now = self.0.session.context().now();
-        self.0.close_needed_at.update(|at| at.map(|_| now));
     }
 
     /// Takes over what this client has learned in its last log.
@@ -138,90 +124,20 @@ impl SharedLog {
 
     /// Ends once a request needs the log to be closed.
     pub async fn until_close_is_needed(&self) {
-        self.0
-            .changed
-            .until(|| self.0.close_needed_at.get().is_some())
-            .await;
+        self.0.changed.until(|| self.0.needs_close.get()).await;
     }
 
     /// Ends when 2f+1 members have said that the log is open. No later log had begun when they were asked.
     pub(crate) async fn confirm_open(&self) {
-        let mut round = self.0.session.round(Priority::Guest);
-        for seat in &self.volume().log.members {
-            round.send(seat.server, self.body(Ask::Time), Bytes::new());
-        }
-        let mut missing = self.code().witnesses() - usize::from(mutant!(few_own_witnesses));
-        while missing > 0 {
-            match round.next().await.result {
-                Ok(Reply::Time(..)) => missing -= 1,
-                _ => round.reject(),
-            }
-        }
+        let needed = self.code().witnesses() - usize::from(mutant!(few_empty_witnesses));
+        self.ask_all(Ask::Confirm).count_done(needed).await;
     }
 
-    /// The first round of a write, which gives its timestamp.
-    ///
-    /// Whatever has ended is held by k correct members of any quorum, so the k-th highest timestamp covers that.
-    /// But a dead writer's entry can count though only one correct member of the quorum has it, and must not land
-    /// on this write. So a higher timestamp is believed too, if a writer has signed it. One that is far ahead comes
-    /// from a lying writer, and the members might refuse the next.
-    pub async fn next_time(&self) -> u64 {
-        mutant!(skips_first_round => return self.0.session.context().now().as_nanos() as u64);
-        let (code, mut round) = (self.code(), self.0.session.round(Priority::Guest));
-        for seat in &self.volume().log.members {
-            round.send(seat.server, self.body(Ask::Time), Bytes::new());
-        }
-        let mut times = Vec::with_capacity(code.quorum());
-        while times.len() < code.quorum() - usize::from(mutant!(few_times)) {
-            match round.next().await.result {
-                Ok(Reply::Time(time, proof)) => times.push((time, proof)),
-                _ => round.reject(),
-            }
-        }
-
-        times.sort_unstable_by_key(|(time, _)| std::cmp::Reverse(*time));
-        let rank = code.data() - 1;
-        mutant!(highest_time => let rank = 0);
-        mutant!(second_highest_time => let rank = code.faults());
-        mutant!(low_time => let rank = code.data());
-        let ended = times[rank].0;
-        mutant!(ignores_signed_times => return ended.saturating_add(1));
-        let limit = ended.saturating_add(MAX_LEAD).max(MAX_COUNTED_TIME);
-        mutant!(lead_only => let limit = ended.saturating_add(MAX_LEAD));
-        let is_believed = |number: u64, &(digest, ref author): &(_, Author)| {
-            let name = EntryName { number, digest };
-            number > ended
-                && (number <= limit || mutant!(any_signed_time))
-                && replica::is_signed(&self.0.session, self.volume(), author, name)
-        };
-        let believed = (times.iter())
-            .find(|(time, proof)| proof.as_ref().is_some_and(|it| is_believed(*time, it)));
-        believed.map_or(ended, |(time, _)| *time).saturating_add(1)
-    }
-
-    /// The second round of a write. It ends when q members have the entry on their disks.
-    pub async fn append(
-        &self,
-        (key, grant): (&NodeKey, &Signed<Grant>),
-        time: u64,
-        sectors: Sectors,
-        data: &[u8],
-    ) {
-        let header = EntryHeader {
-            log: self.volume().log.id,
-            number: time,
-            kind: EntryKind::Shared(sectors),
-        };
-        let (seal, fragments) = EntrySeal::new(self.code(), &[data]);
-        let replica = Replica {
-            author: replica::sign(key, grant, header.name(&seal)),
-            header,
-            seal,
-            positions: Vec::new(),
-        };
-        let own = |position: Position| (vec![position], fragments[usize::from(position)].clone());
-        let needed = self.code().quorum() - usize::from(mutant!(few_shared_acks));
-        self.store(replica, own, false, needed).await;
+    /// Ends when q members have said that the log is open, so that a close could end.
+    pub async fn reach_quorum(&self) {
+        self.ask_all(Ask::Confirm)
+            .count_done(self.code().quorum())
+            .await;
     }
 
     /// Stores an entry that a read has found, so that no later read can miss it. A member whose hash in
@@ -254,7 +170,7 @@ impl SharedLog {
     }
 
     /// `share` gives the positions and the fragments for the member at a position.
-    async fn store(
+    pub(crate) async fn store(
         &self,
         replica: Replica,
         share: impl Fn(Position) -> (Vec<Position>, Bytes),
@@ -276,28 +192,25 @@ impl SharedLog {
             round.send(seat.server, self.body(ask), payload);
         }
 
-        // A liar alone must not have the log closed, unless a silent member leaves no quorum without it.
-        let (began, mut full, mut acknowledgements) = (context.now(), 0u32, Vec::new());
+        self.0.asking.notify();
+
+        let (mut refusers, mut acknowledgements) = (Refusers::new(self), Vec::new());
         while acknowledgements.len() < needed {
             let answer = round.next().await;
             match answer.result {
                 Ok(Reply::Tags(tags)) if tags.len() <= code.width() => {
                     acknowledgements.push((answer.index as Position, tags))
                 }
-                Err(Refusal::OverQuota) => {
-                    full |= 1 << answer.index;
-                    if full.count_ones() as usize > code.faults()
-                        || context.now() > began + PATIENCE
-                    {
-                        self.ask_for_close();
-                    }
-                }
-                _ => round.reject(),
+                Ok(_) => round.reject(),
+                Err(_) => refusers.note(&answer),
             }
         }
 
         let name = replica.header.name(&replica.seal);
-        let passing = self.clone().pass_on(name, acknowledgements, round);
+        let round_trip = (context.now() - refusers.asked_at).min(PATIENCE);
+        let passing = self
+            .clone()
+            .pass_on(name, acknowledgements, round, round_trip);
         context.spawn(passing).detach();
     }
 
@@ -308,9 +221,10 @@ impl SharedLog {
         name: EntryName,
         mut acknowledgements: Acknowledgements,
         mut round: Round,
+        round_trip: Duration,
     ) {
         let (context, mut passed_on) = (self.0.session.context(), 0);
-        for wait in [TAGS_DELAY, PATIENCE] {
+        for wait in [TAGS_DELAY.max(round_trip), PATIENCE] {
             let the_rest = async {
                 while acknowledgements.len() < self.code().width() {
                     let answer = round.next().await;
@@ -328,32 +242,59 @@ impl SharedLog {
                 let mut unsent = self.0.unsent_tags.borrow_mut();
                 unsent.push((name, acknowledgements.clone()));
                 if unsent.len() == 1 {
-                    context.spawn(self.clone().send_tags()).detach();
+                    context.spawn(self.clone().send_tags(round_trip)).detach();
                 }
             }
         }
     }
 
-    async fn send_tags(self) {
+    /// A member that has missed an entry or a replacement keeps its announcement open until it hears that the write has
+    /// finished, and readers may be waiting for that. So this is repeated until each member has answered.
+    async fn send_tags(self, round_trip: Duration) {
         let (session, context) = (&self.0.session, self.0.session.context());
         context.sleep(TAGS_DELAY).await;
+        // Among thousands of clients, a member spends more on each packet than on what it says.
+        context.timeout(2 * round_trip, self.0.asking.next()).await;
 
-        let (mut round, mut sent) = (session.round(Priority::Guest), 0);
+        let (mut round, mut unanswered) = (session.round(Priority::Guest), 0);
+        let finished = self.0.writer.borrow().finished();
+        mutant!(tells_no_finished_writes => let finished = stonework_wire::Finished::default());
         for batch in self.0.unsent_tags.take().chunks(Ask::MAX_COLLECTED) {
             for (position, seat) in self.volume().log.members.iter().enumerate() {
-                let entries = batch.iter().map(|(name, acknowledgements)| {
+                let tags = batch.iter().map(|(name, acknowledgements)| {
                     let tag = |(from, tags): &(_, Vec<Tag>)| Some((*from, *tags.get(position)?));
                     (*name, acknowledgements.iter().filter_map(tag).collect())
                 });
+                let (tags, finished) = (tags.collect(), finished.clone());
                 round.send(
                     seat.server,
-                    self.body(Ask::Collect(entries.collect())),
+                    self.body(Ask::Collect { tags, finished }),
                     Bytes::new(),
                 );
-                sent += 1;
+                unanswered += 1;
             }
         }
-        context.timeout(2 * PATIENCE, round.count_done(sent)).await;
+
+        let mut answers = Box::pin(async move { round.count_done(unanswered).await });
+        let is_answered = context.timeout(2 * PATIENCE, &mut answers).await.is_some();
+        if !is_answered && finished.below > 0 && !mutant!(tells_finished_writes_once) {
+            let (session, id) = (session.clone(), self.volume().log.id);
+            let remind = async move {
+                let has_ended = || session.newest().log.id != id || session.newest().log.is_fenced;
+                first(session.changed().until(has_ended), answers).await;
+            };
+            self.0.reminder.replace(Some(context.spawn(remind)));
+        }
+    }
+
+    /// The answers' indexes are the members' positions.
+    pub(crate) fn ask_all(&self, ask: Ask) -> Round {
+        let (mut round, body) = (self.0.session.round(Priority::Guest), self.body(ask));
+        for seat in &self.volume().log.members {
+            round.send(seat.server, body.clone(), Bytes::new());
+        }
+        self.0.asking.notify();
+        round
     }
 
     pub(crate) fn code(&self) -> LogCode {
@@ -363,5 +304,34 @@ impl SharedLog {
     pub(crate) fn body(&self, ask: Ask) -> Body {
         let log = self.volume().log.id;
         Body::Shared { log, ask }
+    }
+}
+
+/// The members that have told one round that only a close can help it.
+pub(crate) struct Refusers<'a> {
+    log: &'a SharedLog,
+    asked_at: Time,
+    positions: u32,
+}
+
+impl<'a> Refusers<'a> {
+    pub fn new(log: &'a SharedLog) -> Self {
+        Self {
+            log,
+            asked_at: log.0.session.context().now(),
+            positions: 0,
+        }
+    }
+
+    /// A liar alone must not have the log closed, unless a silent member leaves no quorum without it.
+    pub fn note(&mut self, answer: &Answer) {
+        if let Err(Refusal::OverQuota | Refusal::NeedsClose) = answer.result {
+            self.positions |= 1 << answer.index;
+            if self.positions.count_ones() as usize > self.log.code().faults()
+                || self.log.0.session.context().now() > self.asked_at + PATIENCE
+            {
+                self.log.ask_for_close();
+            }
+        }
     }
 }

@@ -44,6 +44,11 @@ impl Grants {
         self.0.borrow().contains_key(&(key, volume, None))
     }
 
+    /// Whether that grant lets the node write.
+    pub fn let_write(&self, key: PublicKey, volume: VolumeId) -> bool {
+        (self.0.borrow().get(&(key, volume, None))).is_some_and(|grant| grant.may_write)
+    }
+
     /// Whether one of the node's grants covers the segments with this mark.
     pub fn cover(&self, key: PublicKey, record: &Volume, mark: Mark) -> bool {
         let grants = self.0.borrow();

@@ -1,6 +1,6 @@
 //! What all of a member's volumes share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,8 +38,6 @@ pub struct Host {
     pub standing: Standing,
     pub grants: Grants,
     pub stale: Stale,
-    /// What the wall clock is ahead of the context's.
-    pub clock_offset: Cell<Duration>,
     pub counters: RefCell<MemberCounters>,
     pub nodes: NodeCache,
     pub peers: Peers,
@@ -67,7 +65,6 @@ impl Host {
             damaged: DamagedParts::new(&storage),
             storage,
             grants: Grants::default(),
-            clock_offset: Cell::default(),
             counters: RefCell::default(),
             nodes: NodeCache::new(NODE_CACHE_BYTES),
             peers: Peers::new(context),
@@ -77,10 +74,6 @@ impl Host {
             rebuilds: Semaphore::new(MAX_REBUILDS),
             throttle: Throttle::new(context),
         }
-    }
-
-    pub fn wall_clock(&self) -> Duration {
-        self.context.now() + self.clock_offset.get()
     }
 
     /// Whether the endpoint is this server's, under any key that it has had.

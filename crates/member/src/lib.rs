@@ -9,7 +9,8 @@
 //! | `records` | the newest records and proposals | server |
 //! | `standing` | the admission, the position and the promised term | server |
 //! | `log` | the fragments of entries | volume |
-//! | `shared_log`, `registers` | the entries and the floors of a shared log | volume |
+//! | `shared_log`, `registers` | the entries of a shared log | volume |
+//! | `announcements`, `shapes` | nothing durable | volume |
 //! | `grants` | nothing durable | server |
 //! | `summaries` | what was last found for a report | server |
 //! | `pieces` | the columns of segments | share |
@@ -18,6 +19,7 @@
 //!
 //! A *share* is one volume's place on one group.
 
+mod announcements;
 mod call;
 mod catalogs;
 mod damaged;
@@ -35,6 +37,7 @@ mod records;
 mod registers;
 mod responses;
 mod rows;
+mod shapes;
 mod shared_log;
 mod standing;
 mod summaries;

@@ -89,7 +89,7 @@ impl Log {
             is_from_the_manager: false,
             data: Entries::new(Table::Data),
             notices: Entries::new(Table::Notice),
-            shared: SharedLog::new(record.id),
+            shared: SharedLog::new(record),
             dropped_through: 0,
             damaged: BTreeSet::new(),
             lists: Arc::new(Semaphore::new(MAX_LISTS)),
@@ -98,10 +98,10 @@ impl Log {
     }
 
     /// The record's log, with the entries that are on the disk.
-    pub async fn load(record: &Volume, storage: &dyn Storage) -> Self {
+    pub fn load(record: &Volume, storage: &dyn Storage) -> Self {
         let mut log = Self::new(record);
         if record.log.sharing.is_some() {
-            log.shared = SharedLog::load(record, storage).await;
+            log.shared = SharedLog::load(record, storage);
         }
         for entries in [&mut log.data, &mut log.notices] {
             let rows = storage.keys(entries.table.range(record.id, ALL), usize::MAX);
@@ -167,7 +167,6 @@ impl Log {
     pub fn is_sound(&self, host: &Host, record: &Volume) -> bool {
         self.seat(host, record, false).is_ok()
             && !record.is_deleted
-            && self.shared.is_readable()
             && self.damaged.iter().all(|name| self.key_of(name).is_none())
     }
 
@@ -308,9 +307,6 @@ impl Log {
         self.require_closer(call, id)?;
         let Some(key) = self.key_of(&name) else {
             self.seat(host, &call.volume, mutant!(admit_late_denials))?;
-            if mutant!(closer_hears_superseded) && self.shared.has_floors() {
-                return Err(Refusal::Collected);
-            }
             return Ok(Answer::OnceDurable(Reply::Denied));
         };
         if call.volume.log.sharing.is_some() {

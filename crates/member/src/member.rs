@@ -92,12 +92,10 @@ impl Member {
         self.0.host.throttle.set(bytes_per_second);
     }
 
-    /// Sets the wall clock, as the time since 1970. The member takes no timestamp of a shared log above
-    /// it, so a clock that is behind the others' can delay writes, and do no other harm.
+    /// Sets the wall clock, as the time since 1970. It bounds only the numbers that a lying sharer
+    /// takes, so a wrong clock does no harm.
     pub fn set_wall_clock(&self, now: Duration) {
-        let host = &self.0.host;
-        host.clock_offset
-            .set(now.saturating_sub(host.context.now()));
+        self.0.host.context.set_wall_clock(now);
     }
 
     /// The next response.
@@ -218,7 +216,7 @@ impl State {
             };
         }
         for record in host.records.volumes() {
-            let log = Log::load(&record, storage).await;
+            let log = Log::load(&record, storage);
             self.logs.borrow_mut().insert(record.id, log);
             self.review_shares(&record);
         }

@@ -35,7 +35,7 @@ pub enum Table {
     Node = 8,
     /// An entry of the record's shared log, by its name.
     Shared = 9,
-    /// Says that the shared entry of this name is a floor. It has no value.
+    /// Earlier releases marked some shared entries with these. They go with their log, and are never read.
     Floor = 10,
 }
 

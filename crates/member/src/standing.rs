@@ -148,6 +148,11 @@ impl Standing {
         (self.admission.borrow().as_ref()).is_some_and(|it| it.covers(seat, is_from_the_manager))
     }
 
+    /// Whether the server took this seat during this run.
+    pub fn is_of_this_run(&self, seat: LogSeat) -> bool {
+        (self.admission.borrow().as_ref()).is_some_and(|it| seat.start >= it.start)
+    }
+
     /// Whether the server has the disk that it had when it took this seat. Only an admission tells a disk
     /// that another has been used since its last run.
     pub fn is_witness(&self, seat: LogSeat) -> bool {

@@ -67,13 +67,15 @@ pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
         | Body::FreeLitter { .. }
         | Body::Records => SLOT_BYTES as usize,
         Body::Shared { ask, .. } => match ask {
-            Ask::Time | Ask::Store { .. } | Ask::Collect(_) => SMALL_BYTES,
+            Ask::Confirm | Ask::Announce(_) | Ask::Store { .. } | Ask::Collect { .. } => {
+                SMALL_BYTES
+            }
             Ask::Highest { sectors, .. } => {
                 let sectors = sectors
                     .end
                     .saturating_sub(sectors.start)
                     .min(Ask::MAX_RUNS as u64);
-                Ask::max_enclosed_bytes(sectors) + sectors as usize * size_of::<Named>()
+                Ask::max_enclosed_bytes(sectors) + 2 * sectors as usize * size_of::<Named>()
             }
             Ask::Fetch(_) => SLOT_BYTES as usize,
         },

@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub executor: Weak<LocalExecutor<'static>>,
     pub manager_key: PublicKey,
     pub now: Cell<Time>,
+    /// What the wall clock is ahead of `now`.
+    pub clock_offset: Cell<Duration>,
     pub rng: RefCell<ChaCha8Rng>,
     pub timers: RefCell<Timers>,
     pub calls: RefCell<Calls>,
@@ -56,6 +58,17 @@ impl Context {
     /// The time of this turn.
     pub fn now(&self) -> Time {
         self.0.now.get()
+    }
+
+    /// The time since 1970, as far as the driver's owner has [told it](Self::set_wall_clock). It may go back, and
+    /// nothing but speed depends on it.
+    pub fn wall_clock(&self) -> Duration {
+        self.now() + self.0.clock_offset.get()
+    }
+
+    /// Sets the wall clock for this turn, after which it runs with the turns' time.
+    pub fn set_wall_clock(&self, now: Duration) {
+        self.0.clock_offset.set(now.saturating_sub(self.now()));
     }
 
     /// The key that signs the records.

@@ -47,6 +47,7 @@ impl Driver {
             executor: Rc::downgrade(&executor),
             manager_key,
             now: Default::default(),
+            clock_offset: Default::default(),
             calls: Calls::new(rng.random::<u64>() >> 1).into(),
             rng: rng.into(),
             timers: Default::default(),

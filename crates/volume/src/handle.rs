@@ -137,7 +137,7 @@ impl Handle {
         progress: Progress,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
         let state = self.state.clone();
-        let may_begin = state.life.get() == Life::Serving && !progress.is_halted();
+        let may_begin = state.life.get() == Life::Serving && !progress.is_abandoned();
         let Some(holder) = state.open_holder().filter(|_| may_begin) else {
             return Either::Right(state.begin(request, progress));
         };
@@ -617,13 +617,8 @@ impl State {
 
     /// An exclusive writer's change that has had to wait.
     async fn change_alone(&self, request: Request, progress: Progress) -> Result<Reply, Error> {
-        loop {
-            let holder = progress.between_effects(self.sole_way()).await?;
-            if !progress.is_halted() {
-                return holder.attempt(request, progress).await;
-            }
-            progress.resumed().await?;
-        }
+        let holder = progress.between_effects(self.sole_way()).await?;
+        holder.attempt(request, progress).await
     }
 
     /// A sharer's write of `data`, or else its trim.
@@ -641,10 +636,6 @@ impl State {
         let rank = self.sharer.seniority.arrive();
         while let Some((Range { start, end }, data)) = left.pop_front() {
             match progress.between_effects(self.shared_way()).await? {
-                _ if progress.is_halted() => {
-                    left.push_front((start..end, data));
-                    progress.resumed().await?;
-                }
                 _ if rank.must_wait() => {
                     left.push_front((start..end, data));
                     progress.between_effects(rank.turn()).await?;

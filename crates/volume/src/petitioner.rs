@@ -189,7 +189,7 @@ impl Petitioner {
             let log = self.reach(members(), Body::Show, needed);
             // A member with a new disk answers that too, but helps no close.
             let speakers = open_log.map(|log| {
-                let ask = Ask::Time;
+                let ask = Ask::Confirm;
                 self.reach(members(), Body::Shared { log, ask }, needed)
             });
             let shares = (known.groups.iter()).filter(|it| known.volume.share(it.id).is_some());

@@ -26,17 +26,9 @@ struct State {
     gate: Option<Box<dyn Fn() -> bool>>,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
-    is_suspended: bool,
     is_abandoned: bool,
-    is_orphaned: bool,
-    /// Is notified when any of those changes.
+    /// Is notified when that changes.
     changed: Signal,
-}
-
-impl State {
-    fn is_halted(&self) -> bool {
-        self.is_suspended || self.is_abandoned
-    }
 }
 
 impl Progress {
@@ -72,26 +64,16 @@ impl Progress {
         self.0.borrow_mut().gate = Some(Box::new(may_store));
     }
 
-    /// Asks the [gate](Self::set_gate).
+    /// Asks the [gate](Self::set_gate). An abandoned request passes none.
     pub fn pass_gate(&self) -> Result<(), Error> {
-        let is_open = self.0.borrow().gate.as_ref().is_none_or(|gate| gate());
+        let state = self.0.borrow();
+        let is_open = !state.is_abandoned && state.gate.as_ref().is_none_or(|gate| gate());
         is_open.then_some(()).ok_or(Error::ClientGone)
     }
 
     /// Whether further bytes may have taken effect, so that the request must not be tried again.
     pub fn is_in_doubt(&self) -> bool {
         self.0.borrow().is_in_doubt && !stonework_mutant::mutant!(retries_in_doubt)
-    }
-
-    /// Whether a request that has been refused has certainly changed nothing.
-    pub fn has_had_no_effect(&self) -> bool {
-        !self.is_in_doubt() && self.done_bytes() == 0
-    }
-
-    /// How many bytes have taken effect.
-    pub fn done_bytes(&self) -> u64 {
-        let done = &self.0.borrow().done;
-        (done.runs(0..u64::MAX).map(|(run, ())| run.end - run.start)).sum()
     }
 
     /// The requests that would finish this one, if a part of it has taken effect.
@@ -115,61 +97,21 @@ impl Progress {
         }
     }
 
-    /// Says whether the request's client lacks a recent sign of life. For as long as it does, no more of the
-    /// request begins, and its entries that are under way are soon sent no more.
-    pub fn set_suspended(&self, is_suspended: bool) {
-        let mut state = self.0.borrow_mut();
-        if std::mem::replace(&mut state.is_suspended, is_suspended) != is_suspended {
-            state.changed.notify();
-        }
-    }
-
-    /// Whether the request is [suspended](Self::set_suspended) or [abandoned](Self::abandon).
-    pub fn is_halted(&self) -> bool {
-        self.0.borrow().is_halted()
-    }
-
-    /// Says for good that the request's client may be dead, and that other sharers may therefore have gone on
-    /// without it. No more of it begins, and it is refused as full unless all has.
-    /// Its entries that are under way are soon left to a close, unless no manager answers.
+    /// Says that the request's client has gone. Whatever the request waits for that changes no byte, it then fails with
+    /// [`Error::ClientGone`]. What has begun to change bytes goes on.
     pub fn abandon(&self) {
         let mut state = self.0.borrow_mut();
         state.is_abandoned = true;
         state.changed.notify();
     }
 
-    /// Abandons a request whose client is known to be gone. Its entries then wait for their close even if
-    /// no manager answers.
-    pub fn orphan(&self) {
-        self.0.borrow_mut().is_orphaned = true;
-        self.abandon();
-    }
-
     /// See [`Self::abandon`].
-    pub fn is_abandoned(&self) -> bool {
+    pub(crate) fn is_abandoned(&self) -> bool {
         self.0.borrow().is_abandoned
     }
 
-    pub(crate) async fn halted(&self) {
-        self.until(State::is_halted).await;
-    }
-
-    /// Waits until the request is not suspended, and fails if it is abandoned.
-    pub(crate) async fn resumed(&self) -> Result<(), Error> {
-        let resumed = self.until(|state| !state.is_suspended);
-        self.unless_abandoned(resumed.map(Ok)).await
-    }
-
     async fn abandoned(&self) {
-        self.until(|state| state.is_abandoned).await;
-    }
-
-    pub(crate) async fn orphaned(&self) {
-        self.until(|state| state.is_orphaned).await;
-    }
-
-    async fn until(&self, condition: fn(&State) -> bool) {
-        while !condition(&self.0.borrow()) {
+        while !self.is_abandoned() {
             let next = self.0.borrow().changed.next();
             next.await;
         }
@@ -187,11 +129,11 @@ impl Progress {
         }
     }
 
-    fn unless_abandoned<T>(
+    pub(crate) fn unless_abandoned<T>(
         &self,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> impl Future<Output = Result<T, Error>> {
-        first(self.abandoned().map(|()| Err(Error::Full)), wait)
+        first(self.abandoned().map(|()| Err(Error::ClientGone)), wait)
     }
 
     /// Waits for news about room.

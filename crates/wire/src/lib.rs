@@ -13,7 +13,9 @@ pub use entry::{EntryHeader, EntryKind, EntryName};
 pub use frame::BadMessage;
 pub use request::{Body, Priority, Request, Shown};
 pub use response::{Refusal, Reply, Response};
-pub use shared::{Ask, Author, Named, Replica, Sectors, Tag};
+pub use shared::{
+    Announcement, Ask, Author, Finished, Highest, Named, Replica, Sectors, Tag, WriterId,
+};
 
 /// Names the protocol and its [`VERSION`] in the handshake, so that another release is refused by name.
 pub const PROTOCOL_NAME: &str = "stonework-data/11";

@@ -139,11 +139,12 @@ impl Body {
             Self::Propose(_) => "propose",
             Self::Promise { .. } => "promise",
             Self::Shared { ask, .. } => match ask {
-                Ask::Time => "time",
+                Ask::Confirm => "confirm",
+                Ask::Announce(_) => "announce",
                 Ask::Store { .. } => "append",
                 Ask::Highest { .. } => "highest",
                 Ask::Fetch(_) => "fetch",
-                Ask::Collect(_) => "collect",
+                Ask::Collect { .. } => "collect",
             },
         }
     }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use stonework_map::{CatalogRoot, Digest, Pinned, Proposal, SeatSignature, Signed, Volume};
 use stonework_seal::EntrySeal;
 
-use crate::{Author, BadMessage, EntryHeader, EntryName, Named, Replica, Tag, frame};
+use crate::{BadMessage, EntryHeader, EntryName, Highest, Replica, Tag, frame};
 
 /// The answer to one request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,17 +58,12 @@ pub enum Reply {
         /// Whether it has the disk that it had when the record's log was made.
         is_witness: bool,
     },
-    /// The highest timestamp in a shared log, or 0, with the proof that a writer has taken it.
-    Time(u64, Option<Box<(Digest, Author)>>),
+    /// The highest number that had been announced for the blocks of an announcement, or 0.
+    Number(u64),
     /// The member has the shared entry, or higher ones in its place. There is a tag for each member.
     Tags(Vec<Tag>),
-    /// The entries that are the highest of some sector below `end`, in ascending order. The payload has
-    /// the fragments of the enclosed replicas, laid end to end.
-    Highest {
-        named: Vec<Named>,
-        end: u64,
-        enclosed: Vec<Replica>,
-    },
+    /// The highest entries and announcements of some blocks.
+    Highest(Box<Highest>),
     /// A shared entry, with its fragments as the payload.
     Replica(Box<Replica>),
     /// The server's newest records of the volume and of its groups.
@@ -97,8 +92,9 @@ pub enum Refusal {
     Unauthorized,
     /// No correct sender would ask this.
     Invalid,
-    /// The server may have dropped what is asked for, since it has higher entries.
-    Collected,
+    /// The server has restarted since the shared log began, or an entry's number is beyond its clock. The next log
+    /// will do.
+    NeedsClose,
     /// The sender's key has been revoked.
     Revoked,
 }

@@ -10,7 +10,17 @@ use crate::{EntryHeader, EntryName};
 
 /// The sectors that a shared entry writes or trims.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct Sectors {
     /// The first one.
@@ -29,14 +39,29 @@ impl Sectors {
     pub fn range(self) -> Range<u64> {
         self.start..self.end
     }
+
+    /// Whether they include all of these.
+    pub fn cover(self, sectors: &Range<u64>) -> bool {
+        self.start <= sectors.start && sectors.end <= self.end
+    }
 }
 
 /// A member's claim that it holds an entry, and what that covers. Entries take effect in this order.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct Named {
-    /// The entry, whose number is its timestamp.
+    /// The entry, with its writer's number.
     pub name: EntryName,
     /// What its header says.
     pub sectors: Sectors,
@@ -67,34 +92,91 @@ pub struct Replica {
 /// One member's word to another, which a client carries, that it has stored an entry.
 pub type Tag = [u8; 16];
 
+/// Names one process's use of one log, among those of its key. The process draws it at random.
+pub type WriterId = u64;
+
+/// A writer's word that it may store this entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    /// The writer.
+    pub writer: WriterId,
+    /// Counts the writer's writes from 0. A higher name for the same write replaces a lower one.
+    pub serial: u64,
+    /// The entry.
+    pub named: Named,
+}
+
+/// The writes of one writer that q members have stored. A later value includes every earlier one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finished {
+    /// The writer.
+    pub writer: WriterId,
+    /// The writes with lower serials have finished.
+    pub below: u64,
+    /// These ascending ones have not.
+    pub except: Vec<u64>,
+}
+
+impl Finished {
+    /// The longest list of exceptions.
+    pub const MAX_EXCEPTIONS: usize = 256;
+
+    /// Whether the write with this serial is among them.
+    pub fn contains(&self, serial: u64) -> bool {
+        serial < self.below && self.except.binary_search(&serial).is_err()
+    }
+}
+
+/// What a member knows of the blocks that some sectors touch, up to `end`. Each list ascends, and has at most
+/// [`Ask::MAX_RUNS`] items. A block has the volume's block size here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Highest {
+    /// The first sector of which it says nothing.
+    pub end: u64,
+    /// The entries that are the highest of some sector.
+    pub named: Vec<Named>,
+    /// The announced names that are the highest of some sector, but for those among `named`.
+    pub announced: Vec<Named>,
+    /// The first sector of each block in which two writes overlap and differ in extent, or in which a write has an
+    /// edge inside the sectors that were asked for.
+    pub rough: Vec<u64>,
+    /// The sectors of the blocks that have an open announcement.
+    pub open: Vec<Range<u64>>,
+    /// Some of `named`, which spares the reader a round. The payload has their fragments, laid end to end.
+    pub enclosed: Vec<Replica>,
+}
+
 /// What a client with a grant asks of a shared log that is open.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants' comments name the fields")]
 pub enum Ask {
-    /// The highest timestamp of any entry. Answered by `Time`.
-    Time,
+    /// Is the log still open? Answered by `Done`.
+    Confirm,
     /// Store an entry. A reader's write-back may use room that new writes leave free. Answered by
     /// `Tags`, once it is durable.
     Store {
         replica: Box<Replica>,
         is_write_back: bool,
     },
-    /// The highest entry of each of these sectors, of those below a bound. Answered by `Highest`,
-    /// with the replicas of trims, and of the others too if `wants_data`.
+    /// Answered by `Highest`, which encloses replicas only if `wants_data`.
     Highest {
         sectors: Range<u64>,
-        below: Option<Named>,
         wants_data: bool,
     },
     /// Answered by `Replica` or `Denied`.
     Fetch(Named),
-    /// For each entry, the tags that the members at these positions have made for this one. Answered
-    /// by `Done`.
-    Collect(Vec<(EntryName, Vec<(Position, Tag)>)>),
+    /// For each entry, the tags that the members at these positions have made for this one; and the
+    /// sender's writes whose announcements are no longer open. Answered by `Done`.
+    Collect {
+        tags: Vec<(EntryName, Vec<(Position, Tag)>)>,
+        finished: Finished,
+    },
+    /// From a writer: remember this name. Answered by `Number`.
+    Announce(Announcement),
 }
 
 impl Ask {
-    /// A reply to `Highest` stops short of the sectors' end only when it has named so many runs.
+    /// A reply to `Highest` covers at least so many sectors, or all that were asked for.
     pub const MAX_RUNS: usize = 2048;
 
     /// The most entries in one `Collect`.

@@ -30,16 +30,16 @@ fn crashes_amid_commits_closes_and_changes_of_logs_break_no_promise() {
     passes("torture --duration 20 --seed 3 --rate 150 --only amid,manager,reader");
 }
 
-/// The share of reads in two rounds depends on the machine's speed, so only the full run asserts
+/// The share of reads in three rounds depends on the machine's speed, so only the full run asserts
 /// it.
 #[test]
 fn hot_blocks_stay_linearizable_and_return_to_one_version() {
-    passes("hot --clients 100 --processes 2 --duration 3 --two-round-percent 0");
+    passes("hot --clients 100 --processes 2 --duration 3 --three-round-percent 0");
 }
 
 #[test]
 fn what_dead_and_lying_writers_leave_on_hot_blocks_is_collected_beside_a_lying_server() {
-    passes("hot --clients 100 --processes 2 --duration 8 --two-round-percent 0 --faults");
+    passes("hot --clients 100 --processes 2 --duration 8 --three-round-percent 0 --faults");
 }
 
 #[test]

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use stonework_control::message as control;
 use stonework_map::{CatalogChange, Code, Parts, Rows};
 use stonework_seal::EntrySeal;
-use stonework_wire::{Body, EntryHeader, EntryKind, Priority, Refusal, Reply, Request, Response};
+use stonework_wire::{
+    Announcement, Ask, Body, EntryHeader, EntryKind, Finished, Highest, Named, Priority, Refusal,
+    Reply, Request, Response,
+};
 
 use crate::Target;
 use crate::stored::line;
@@ -54,7 +57,27 @@ fn wire_seeds() -> Vec<Vec<u8>> {
         drops: vec![(segment, Parts(1))],
     };
 
+    let named = Named {
+        name: header.name(&seal),
+        ..Named::default()
+    };
+    let (writer, log) = (7, header.log);
+    let shared = |ask| Body::Shared { log, ask };
+
     let bodies = [
+        shared(Ask::Announce(Announcement {
+            writer,
+            serial: 1,
+            named,
+        })),
+        shared(Ask::Collect {
+            tags: vec![(named.name, vec![(0, [1; 16])])],
+            finished: Finished {
+                writer,
+                below: 3,
+                except: vec![1],
+            },
+        }),
         Body::Append {
             header,
             seal: seal.clone(),
@@ -89,6 +112,15 @@ fn wire_seeds() -> Vec<Vec<u8>> {
     let results = [
         Ok(Reply::Entries(vec![header.name(&seal)])),
         Ok(Reply::Fragment { header, seal }),
+        Ok(Reply::Number(1)),
+        Ok(Reply::Highest(Box::new(Highest {
+            end: 16,
+            named: vec![named],
+            announced: vec![named],
+            rough: vec![0],
+            open: vec![0..4, 8..16],
+            enclosed: Vec::new(),
+        }))),
         Err(Refusal::Behind),
     ];
     let responses = results.map(|result| Response {

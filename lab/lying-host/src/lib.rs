@@ -1,7 +1,9 @@
 //! Byzantine holders and closers. One has its own key and those of the lying servers, and nothing else.
 //!
 //! This file has the steps of which a story makes an attack, and `misdeeds.rs` makes them at random.
+//! `announcements.rs` has lies of shared mode.
 
+mod announcements;
 mod misdeeds;
 mod pages;
 
@@ -16,6 +18,7 @@ use stonework_task::{Answer, Session};
 use stonework_volume::{History, Payload, Placed};
 use stonework_wire::{Body, EntryHeader, EntryKind, Priority, Reply};
 
+pub use announcements::{false_announcements, hide_announcements, invent_announcements};
 pub use misdeeds::Misdeed;
 pub use pages::hostile_index;
 

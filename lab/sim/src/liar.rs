@@ -17,7 +17,7 @@ pub enum Lie {
     Deny,
     /// It lists its entries, and then hands over neither them nor a denial.
     Boast,
-    /// It changes a byte of all that it serves.
+    /// It changes a byte of all that it serves, and hides what sharers have announced.
     Corrupt,
     /// It makes up entries, catalogs and records, and gives answers that belong to other questions.
     Invent,
@@ -78,6 +78,9 @@ impl Lie {
         mut response: Response,
         first_record: &Signed<Volume>,
     ) -> Option<Response> {
+        if let Ok(reply) = &mut response.result {
+            stonework_lab_lying_host::hide_announcements(reply);
+        }
         match (&mut response.result, self) {
             (_, Self::Silent | Self::Disown) => return None,
             (
@@ -97,7 +100,7 @@ impl Lie {
                 ),
                 Self::Deny | Self::Boast,
             ) => return None,
-            (Ok(Reply::Highest { .. } | Reply::Time(..)), Self::Deny) => return None,
+            (Ok(Reply::Highest(_) | Reply::Number(_)), Self::Deny) => return None,
             (Ok(Reply::Entries(_)) | Ok(Reply::Done), Self::Deny) => return None,
             (Ok(_), Self::Corrupt) if !response.payload.is_empty() => {
                 let mut payload = response.payload.to_vec();

@@ -96,9 +96,9 @@ pub enum Site {
     Report,
     /// The manager's answer to a host's watch.
     News,
-    /// A question for a shared log's highest timestamp or entries.
+    /// An announcement, or a question for a shared log's highest entries.
     Name,
-    /// The tags of shared entries.
+    /// The tags of shared entries, and the news that their writes have finished.
     Collect,
     DropEntries,
 }
@@ -130,10 +130,10 @@ impl Event {
                     Body::Propose(_) => Site::Propose,
                     Body::Promise { .. } => Site::Promise,
                     Body::Shared { ref ask, .. } => match ask {
-                        Ask::Time | Ask::Highest { .. } => Site::Name,
+                        Ask::Confirm | Ask::Announce(_) | Ask::Highest { .. } => Site::Name,
                         Ask::Store { .. } => Site::Append,
                         Ask::Fetch(_) => Site::Fetch,
-                        Ask::Collect(_) => Site::Collect,
+                        Ask::Collect { .. } => Site::Collect,
                     },
                     Body::DropEntries { .. } => Site::DropEntries,
                     Body::Records => Site::Learn,

@@ -2,10 +2,11 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{HeartbeatReport, Invitation, Purpose, Role, SignedRecord, TokenSecret};
-use stonework_log::SharedLog;
+use stonework_log::replica;
 use stonework_map::{Access, Afterwards, Petition};
+use stonework_seal::EntrySeal;
 use stonework_volume as volume;
-use stonework_wire::Sectors;
+use stonework_wire::{Ask, Body, EntryHeader, EntryKind, Priority, Replica, Sectors};
 
 use crate::followers::ask_for_barrier;
 use crate::neighbours::{
@@ -74,15 +75,42 @@ fn a_reader_cannot_write_with_a_sharers_key_that_was_changed() {
 
     world.liar = Some(self::key("b").public());
     let reader = world.session(B, "v");
-    let log = SharedLog::new(&reader);
+    let (session, volume) = (reader.clone(), reader.volume());
     let _forgery = reader.context().spawn(async move {
         let sectors = Sectors {
             start: 0,
             end: 8,
             is_trim: false,
         };
-        let (author, time) = ((&old_key, &old_grant), log.next_time().await);
-        log.append(author, time, sectors, &[2; 4096]).await;
+        let header = EntryHeader {
+            log: volume.log.id,
+            number: 1 << 58,
+            kind: EntryKind::Shared(sectors),
+        };
+        let (seal, fragments) = EntrySeal::new(volume.code.log(), &[&[2; 4096]]);
+        let author = replica::sign(&old_key, &old_grant, header.name(&seal));
+        let mut round = session.round(Priority::Guest);
+        for ((position, seat), fragment) in (0..).zip(&volume.log.members).zip(fragments) {
+            let replica = Box::new(Replica {
+                header,
+                seal: seal.clone(),
+                author: author.clone(),
+                positions: vec![position],
+            });
+            let ask = Ask::Store {
+                replica,
+                is_write_back: true,
+            };
+            round.send(
+                seat.server,
+                Body::Shared {
+                    log: header.log,
+                    ask,
+                },
+                fragment,
+            );
+        }
+        round.count_done(1).await;
     });
     world.run(5 * SECOND);
 

@@ -19,6 +19,7 @@ mod first_engine;
 mod followers;
 mod forked_groups;
 mod full_clusters;
+mod gone_guests;
 mod histories;
 mod joiners;
 mod keys_after_restores;

@@ -1,7 +1,6 @@
 //! What full disks may refuse to holders and sharers, and what a refusal leaves behind.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use stonework_task::Task;
 use stonework_volume::{Error, Progress, Reply, Request, Span, Tuning};
@@ -34,7 +33,7 @@ fn perform(world: &mut World, requests: impl IntoIterator<Item = Request>) {
     }
 }
 
-fn with_shared_volume(size_bytes: u64) -> World {
+pub fn with_shared_volume(size_bytes: u64) -> World {
     let mut world = World::with_disks(6, 200, 8 * MIB);
     world.create("v", size_bytes).unwrap();
     (A..=B).for_each(|host| world.share(host, "v"));
@@ -164,177 +163,4 @@ fn sharers_writes_wait_for_a_paused_holders_spare_space_unless_they_are_withdraw
     assert_eq!(world.wait_for(unwanted), Err(Error::Full));
     assert!(!wanted.is_finished());
     assert_eq!(world.wait_for(wanted), Ok(Reply::Done));
-}
-
-/// A sharer's write is given up while it waits, and a survivor writes there before that wait ends.
-/// What a dead sharer and a survivor write. A hash decides who wins if both take the same timestamp, so each
-/// pair comes in both orders.
-const RIVAL_BYTES: [(u8, u8); 4] = [(2, 9), (9, 2), (3, 8), (8, 3)];
-
-fn outlive_a_write(wait: Wait, give_up: fn(&Progress)) {
-    for ((byte, survivor), is_cut_off) in RIVAL_BYTES
-        .into_iter()
-        .flat_map(|it| [(it, true), (it, false)])
-    {
-        let mut world = with_shared_volume(64 * MIB);
-        change(&mut world, 0..1, 1).unwrap();
-        world.hosts[A].is_cut_off = is_cut_off;
-        world.hosts[A].latency = match wait {
-            Wait::ForTimestamp => 10 * SECOND,
-            Wait::ForEntry => SECOND / 10,
-        };
-        let progress = Progress::default();
-        let dead = world.attempt(A, "v", request(0..1, byte), progress.clone());
-        world.run(SECOND / 1000);
-        // All that the host sends from here on is lost, until its latency is zero again.
-        world.hosts[A].latency = 3600 * SECOND;
-        world.run(SECOND);
-        assert!(!dead.is_finished());
-        give_up(&progress);
-        world.run(5 * SECOND);
-
-        let survivors = world.request(B, "v", request(0..1, survivor));
-        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
-        world.hosts[A].is_cut_off = false;
-        world.hosts[A].latency = Duration::ZERO;
-        if !progress.is_abandoned() {
-            world.run(5 * SECOND);
-            progress.orphan();
-        }
-        world.wait_for(dead).ok();
-        world.run(5 * SECOND);
-        check(&mut world, B, "v", &[survivor]);
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Wait {
-    ForTimestamp,
-    ForEntry,
-}
-
-#[test]
-fn an_abandoned_write_does_not_land_on_a_survivors_when_its_wait_ends() {
-    outlive_a_write(Wait::ForTimestamp, Progress::abandon);
-    outlive_a_write(Wait::ForTimestamp, Progress::orphan);
-    outlive_a_write(Wait::ForEntry, Progress::orphan);
-}
-
-#[test]
-fn the_entry_of_a_sharer_that_died_unseen_does_not_land_on_a_survivors_write() {
-    outlive_a_write(Wait::ForEntry, Progress::abandon);
-}
-
-#[test]
-fn a_suspended_write_does_not_land_on_a_survivors_when_its_wait_ends() {
-    for wait in [Wait::ForTimestamp, Wait::ForEntry] {
-        outlive_a_write(wait, |progress| progress.set_suspended(true));
-    }
-}
-
-/// A's write of `byte` to block 0 has its timestamp, and all that its host sends from here on is lost.
-fn stall_an_entry(world: &mut World, byte: u8) -> (Task<Result<Reply, Error>>, Progress) {
-    change(world, 0..1, 1).unwrap();
-    world.hosts[A].latency = SECOND / 10;
-    let progress = Progress::default();
-    let write = world.attempt(A, "v", request(0..1, byte), progress.clone());
-    world.run(SECOND / 1000);
-    world.hosts[A].latency = 3600 * SECOND;
-    world.run(SECOND);
-    (write, progress)
-}
-
-/// A suspended write's entry arrives after a survivor has written there.
-fn outrun_an_entry(is_cut_off: bool) {
-    for (byte, survivor) in RIVAL_BYTES {
-        let mut world = with_shared_volume(64 * MIB);
-        change(&mut world, 0..1, 1).unwrap();
-        world.hosts[A].latency = SECOND / 10;
-        let progress = Progress::default();
-        let _dead = world.attempt(A, "v", request(0..1, byte), progress.clone());
-        world.run(SECOND / 1000);
-        world.hosts[A].latency = 8 * SECOND;
-        world.hosts[A].is_cut_off = is_cut_off;
-        world.run(SECOND);
-        progress.set_suspended(true);
-        world.run(3 * SECOND);
-
-        let survivors = world.request(B, "v", request(0..1, survivor));
-        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
-        world.run(10 * SECOND);
-        check(&mut world, B, "v", &[survivor]);
-    }
-}
-
-#[test]
-fn a_suspended_entry_that_is_still_on_its_way_does_not_land_on_a_survivors_write() {
-    outrun_an_entry(false);
-}
-
-/// An open bug. Nobody knows that the log must be closed.
-#[test]
-#[should_panic(expected = "Wrong: v differs")]
-fn nor_does_one_whose_gateway_is_cut_off_from_the_manager() {
-    outrun_an_entry(true);
-}
-
-#[test]
-fn a_live_sharers_halted_entry_is_stored_without_the_manager() {
-    for is_abandoned in [false, true] {
-        let mut world = with_shared_volume(64 * MIB);
-        let (write, progress) = stall_an_entry(&mut world, 2);
-        world.hosts[A].is_cut_off = true;
-        progress.set_suspended(true);
-        world.run(5 * SECOND);
-        world.hosts[A].latency = Duration::ZERO;
-        world.run(5 * SECOND);
-        assert!(!write.is_finished());
-
-        match is_abandoned {
-            true => progress.abandon(),
-            false => progress.set_suspended(false),
-        }
-        assert_eq!(world.wait_for(write), Ok(Reply::Done));
-        check(&mut world, B, "v", &[2]);
-    }
-}
-
-/// An open bug. The entry is sent in the end, since its client may be alive.
-#[test]
-#[should_panic(expected = "Wrong: v differs")]
-fn an_abandoned_entry_does_not_land_on_a_survivors_write_without_the_manager() {
-    for (byte, survivor) in RIVAL_BYTES {
-        let mut world = with_shared_volume(64 * MIB);
-        let (dead, progress) = stall_an_entry(&mut world, byte);
-        world.hosts[A].is_cut_off = true;
-        progress.abandon();
-        world.run(5 * SECOND);
-        let survivors = world.request(B, "v", request(0..1, survivor));
-        assert_eq!(world.wait_for(survivors), Ok(Reply::Done));
-
-        world.hosts[A].latency = Duration::ZERO;
-        world.wait_for(dead).ok();
-        check(&mut world, B, "v", &[survivor]);
-    }
-}
-
-#[test]
-fn a_halted_write_does_not_begin_though_its_host_holds_the_volume() {
-    let mut world = World::new(6);
-    world.create("v", 4 * MIB).unwrap();
-    world.hold(A, "v");
-    change(&mut world, 0..1, 1).unwrap();
-    assert!(!world.record("v").is_shared());
-    let [suspended, abandoned] = [(); 2].map(|()| Progress::default());
-    suspended.set_suspended(true);
-    abandoned.abandon();
-    let waiting = world.attempt(A, "v", request(0..1, 2), suspended.clone());
-    let dead = world.attempt(A, "v", request(0..1, 3), abandoned);
-    assert_eq!(world.wait_for(dead), Err(Error::Full));
-    world.run(5 * SECOND);
-    check(&mut world, A, "v", &[1]);
-
-    suspended.set_suspended(false);
-    assert_eq!(world.wait_for(waiting), Ok(Reply::Done));
-    check(&mut world, A, "v", &[2]);
 }

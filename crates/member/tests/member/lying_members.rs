@@ -8,7 +8,7 @@ use stonework_log::SharedLog;
 use stonework_map::*;
 use stonework_seal::{PartImage, lies, prove};
 use stonework_segment::{Peers, Segments};
-use stonework_wire::{Priority, Reply, Response, Sectors};
+use stonework_wire::{Priority, Refusal, Reply, Response, Sectors};
 
 use crate::heap;
 use crate::lying_writer::{false_receipt, offer};
@@ -57,32 +57,20 @@ fn a_member_that_serves_false_leaves_under_a_false_label_is_named() {
 #[test]
 fn a_member_that_pads_its_tags_takes_little_of_a_sharers_memory() {
     const WRITES: u64 = 8;
-    let mut rig = Rig::new();
-    rig.publish(|volume| {
-        (volume.user, volume.log.id, volume.log.quota_bytes) = (None, LogId(2), 1 << 20);
-        volume.log.sharing = Some(Sharing {
-            keys: (0..6).map(|server| key(server).public()).collect(),
-            takes_new_blocks: true,
-        });
-    });
-    let grant = sign(Grant {
-        volume: VOLUME,
-        epoch: rig.volume.grants.epoch,
-        attachment: AttachmentId(1),
-        key: key(HOLDER).public(),
-        may_write: true,
-        pin: None,
-    });
-    rig.session.update(Credentials {
-        grant: Some(grant.clone()),
-        ..Credentials::clone(&rig.session.credentials())
-    });
+    let (mut rig, grant) = crate::shared::rig_with_shared_log();
     rig.servers[0].lie = Some(|response| {
         if let Ok(Reply::Tags(tags)) = &mut response.result {
             tags.resize(500_000, [1; 16]);
         }
     });
-    (rig.servers[4].is_cut_off, rig.servers[5].is_cut_off) = (true, true);
+    // These two take the announcements, and their acknowledgements do not count.
+    for server in &mut rig.servers[4..6] {
+        server.lie = Some(|response| {
+            if let Ok(Reply::Tags(_)) = response.result {
+                response.result = Err(Refusal::Busy);
+            }
+        });
+    }
 
     let (log, before) = (SharedLog::new(&rig.session), heap::bytes_in_use());
     let writes = Vec::from_iter((0..WRITES).map(|block| {
@@ -94,13 +82,16 @@ fn a_member_that_pads_its_tags_takes_little_of_a_sharers_memory() {
         };
         rig.spawn(async move {
             let author = (&key(HOLDER), grant.signed());
-            log.append(author, 1, sectors, &[1; BLOCK_BYTES]).await;
+            log.announce(sectors, &[1; BLOCK_BYTES])
+                .await
+                .store(author)
+                .await;
         })
     }));
     rig.run_for(Duration::from_secs(5));
     let bytes = (heap::bytes_in_use() - before) / WRITES as isize;
 
-    (rig.servers[4].is_cut_off, rig.servers[5].is_cut_off) = (false, false);
+    (rig.servers[4].lie, rig.servers[5].lie) = (None, None);
     writes.into_iter().for_each(|write| rig.finish(write));
     assert!(
         bytes < 1 << 20,

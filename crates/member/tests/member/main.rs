@@ -11,4 +11,5 @@ mod proposals;
 mod reading;
 mod reconcile;
 mod rig;
+mod shared;
 mod votes;

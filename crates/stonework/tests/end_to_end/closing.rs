@@ -7,6 +7,7 @@ use stonework_dev::{Shape, Signal, VOLUME};
 
 use crate::harness::{MIB, Region, Run, TestCluster, eventually};
 use crate::library::node;
+use crate::seeing::metric;
 
 /// The length of a write that is left unfinished. It is one entry, and larger than all others together.
 const DEAD_BYTES: usize = 64 << 10;
@@ -74,13 +75,31 @@ fn die_while_writing(cluster: &TestCluster, name: &str, access: Access) {
     let (node, volume) = node(cluster, &Runtime::new().unwrap(), name, access);
     volume.write(0, vec![1; 4096]).unwrap();
 
-    // A sharer first needs a quorum's timestamps, which the two sides give it in turn.
+    // A sharer first needs a quorum's answers to its announcement, which the two sides give it in turn.
     let members = volume.servers_at(0);
     let (most, two) = members.split_at(4);
     node.avoid(if access == Access::Shared { two } else { most }.to_vec());
     let write = volume.start(write_twos(0)).wait_for(Duration::from_secs(5));
     let write = write.expect_err("the write cannot end");
-    await_two_holders(cluster, || node.avoid(most.to_vec()));
+
+    // Its announcement takes room at the others too, so room does not tell who has the entry.
+    let appends = || {
+        let count = |server| metric(server, r#"server_requests_total{op="append"}"#);
+        Vec::from_iter(cluster.servers().iter().map(count))
+    };
+    let before = appends();
+    node.avoid(most.to_vec());
+    match access {
+        Access::Shared => eventually("two servers have been sent the entry", || {
+            appends()
+                .iter()
+                .zip(&before)
+                .filter(|(now, then)| now > then)
+                .count()
+                == 2
+        }),
+        _ => await_two_holders(cluster, || ()),
+    }
     volume.close();
     assert_eq!(write.wait(), Err(Error::Closed));
 }

@@ -5,21 +5,19 @@ use std::future::pending;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join, join_all, maybe_done, try_join_all};
 use futures::lock::Mutex;
-use stonework_index::Stamp;
+use stonework_index::{Fate, Stamp};
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{Lookout, SharedLog};
-use stonework_map::{BLOCK_BYTES, Declined, Grain, NodeKey, Petition, SECTOR_BYTES};
+use stonework_map::{BLOCK_BYTES, Grain, Grant, NodeKey, Petition, SECTOR_BYTES, Signed};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
-use super::double_collect::{Collect, read_until_stable};
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
 use super::seniority::{Rank, Seniority};
 use crate::commit::Committer;
@@ -40,12 +38,6 @@ const STATUS_BLOCKS: u64 = 1 << 20;
 
 /// The most entries that one write has in flight.
 const MAX_ENTRIES: u64 = 64;
-
-/// How long a halted write's entry is sent, from its start. Most are stored by then, which spares a close.
-const HALTED_ENTRY_TIME: Duration = Duration::from_secs(2);
-
-/// How long after the members a manager may come back within reach, when a cut heals.
-const MAX_MANAGERS_LAG: Duration = Duration::from_secs(10);
 
 /// A write or a trim, or what is left of one.
 #[derive(Clone)]
@@ -167,10 +159,7 @@ impl Sharer {
                 }
                 let mut backoff = manager.backoff();
                 loop {
-                    let verdict = manager.send(Petition::Retire(log.volume().log.id)).await;
-                    if verdict != Err(Declined::Unreachable) {
-                        log.note_managers_answer();
-                    }
+                    _ = manager.send(Petition::Retire(log.volume().log.id)).await;
                     backoff.pause().await;
                 }
             };
@@ -217,9 +206,7 @@ impl Sharer {
                 let found = self.locate(log, status_blocks(&bytes), Some(lookout)).await;
                 return Ok(spans_of(found, bytes));
             }
-            let collect = async |blocks| self.load(log, blocks, Some(lookout)).await;
-            let context = self.session().context();
-            read_in_lots(bytes, |lot| read_until_stable(log, context, lot, &collect)).await
+            read_in_lots(bytes, |lot| self.load(log, lot, Some(lookout))).await
         };
         self.while_open(log, look).await
     }
@@ -260,11 +247,17 @@ impl Sharer {
             return Ok(units.to_vec());
         }
 
-        let first_round = join(log.next_time(), self.finds_room(log, &change));
-        let Some((time, finds_room)) = progress
-            .between_effects(self.while_open(log, first_round))
+        // Readers wait for whatever has been announced, so the room comes first.
+        let finds_room = async {
+            let room = self.finds_room(log, &change).await;
+            if let Ok(Room::Lacking { .. }) = room {
+                log.reach_quorum().await;
+            }
+            room
+        };
+        let Some(finds_room) = progress
+            .between_effects(self.while_open(log, finds_room))
             .await?
-            .filter(|_| !progress.is_halted())
         else {
             return Ok(vec![change]);
         };
@@ -284,30 +277,8 @@ impl Sharer {
             return Err(Error::Fenced);
         };
 
-        progress.pass_gate()?;
         let (pieces, rest) = cut(log, &change);
-        self.counters.borrow_mut().shared_entries += pieces.len() as u64;
-        let stamp = Stamp {
-            log: log.volume().log.id,
-            time,
-        };
-        let append = async |piece: Change| {
-            let sectors = Sectors {
-                start: piece.sectors.start,
-                end: piece.sectors.end,
-                is_trim: piece.data.is_none(),
-            };
-            let data = piece.data.clone().unwrap_or_default();
-            let cipher = self.session().own_cipher();
-            let data = cipher.encryptor(Grain::Sector).apply(sectors.start, data);
-            let send = || log.append((&self.key, grant.signed()), time, sectors, &data);
-            let stored = self.store(log, send, progress).map(|()| true);
-            match first(stored, self.closed(log).map(|()| false)).await {
-                true => Ok(None),
-                false => self.left_by_close(piece, stamp).await,
-            }
-        };
-
+        let append = |piece| self.append(log, grant.signed(), piece, progress);
         let outcomes = join_all(pieces.into_iter().map(append)).await;
         if change.data.is_none() {
             let blocks = filled(&change.sectors).count() as u64;
@@ -321,75 +292,77 @@ impl Sharer {
         Ok(left.into_iter().flatten().chain(rest).collect())
     }
 
-    /// Ends when a quorum has the entry that `send` stores.
+    /// Writes one entry, and returns its change if a close has left that undone.
     ///
-    /// A survivor that has seen nothing of a dead client's entry may take the same timestamp, and lose the tie. So a
-    /// halted entry is left to a close, unless it is resumed first. But its client may be alive, and must not wait for an absent manager.
-    async fn store<Sent: Future<Output = ()>>(
+    /// A survivor may go on as soon as this entry's client has died. It is sure to hear of the entry only if q members
+    /// knew the name by then. So the gate, which says whether the client lives, comes after the announcement.
+    async fn append(
         &self,
         log: &SharedLog,
-        send: impl Fn() -> Sent,
+        grant: &Signed<Grant>,
+        piece: Change,
         progress: &Progress,
-    ) {
-        let context = self.session().context();
-        let due = context.now() + HALTED_ENTRY_TIME;
-        loop {
-            let halted = async {
-                progress.halted().await;
-                mutant!(sends_halted_entries => progress.orphaned().await);
-                context.sleep_until(due).await;
-            };
-            if first(send().map(|()| true), halted.map(|()| false)).await {
-                return;
-            }
-            // What a link has been given may still arrive, and only a close makes that void.
-            log.ask_for_close();
-            if progress.resumed().await.is_err() {
-                break;
-            }
+    ) -> Result<Option<Change>, Error> {
+        let sectors = Sectors {
+            start: piece.sectors.start,
+            end: piece.sectors.end,
+            is_trim: piece.data.is_none(),
+        };
+        let data = piece.data.clone().unwrap_or_default();
+        let data =
+            (self.session().own_cipher().encryptor(Grain::Sector)).apply(sectors.start, data);
+        mutant!(gate_before_announcement => progress.pass_gate()?);
+        let announce = self.while_open(log, log.announce(sectors, &data));
+        let Some(entry) = progress.unless_abandoned(announce.map(Ok)).await? else {
+            return Ok(Some(piece));
+        };
+        if !mutant!(gate_before_announcement) {
+            progress.pass_gate()?;
         }
 
-        let without_manager = async {
-            loop {
-                log.next_time().await;
-                context.sleep(MAX_MANAGERS_LAG).await;
-                if log.is_close_overdue() {
-                    return send().await;
-                }
-            }
+        self.counters.borrow_mut().shared_entries += 1;
+        let stamp = Stamp {
+            log: log.volume().log.id,
+            time: entry.number(),
         };
-        let orphaned = progress.orphaned().map(|()| true);
-        if first(orphaned, Box::pin(without_manager).map(|()| false)).await {
-            pending().await
+        let stored = entry.store((&self.key, grant)).map(|()| true);
+        match first(stored, self.closed(log).map(|()| false)).await {
+            true => Ok(None),
+            false => self.left_by_close(piece, stamp).await,
         }
     }
 
-    /// The change of an entry that was given up, if the close of its log has dropped it.
-    ///
-    /// An entry that anybody has read leaves no lower stamp on any of its sectors. So one lower stamp shows
-    /// that the entry has had no effect at all, and it is repeated whole, which keeps its blocks atomic.
-    /// Without one, the entry was kept, or counts as overwritten.
+    /// The change of an entry that was given up, if the close of its log has dropped it. It is then repeated whole,
+    /// which keeps its blocks atomic.
     async fn left_by_close(&self, piece: Change, stamp: Stamp) -> Result<Option<Change>, Error> {
         let has_ended = || self.session().volume().log.id > stamp.log;
         self.changed().until(has_ended).await;
 
         // Only another process can have discarded the stamps, by taking the volume from this one.
-        let is_done = self
+        let fate = self
             .committer
             .index
-            .is_stamped(piece.sectors.clone(), stamp)
+            .fate(piece.sectors.clone(), stamp)
             .await;
-        let is_done = is_done.ok_or(Error::Fenced)? && !mutant!(always_retries);
-        self.counters.borrow_mut().repeated_entries += u64::from(!is_done);
-        Ok((!is_done && !mutant!(never_retries)).then_some(piece))
+        mutant!(always_retries => let fate = fate.map(|_| Fate::Dropped));
+        mutant!(never_retries => let fate = fate.map(|_| Fate::Done));
+        match fate.ok_or(Error::Fenced)? {
+            Fate::Done => Ok(None),
+            Fate::Unknown => Err(Error::InDoubt),
+            Fate::Dropped => {
+                self.counters.borrow_mut().repeated_entries += 1;
+                Ok(Some(piece))
+            }
+        }
     }
 
     /// Fails as full unless another close is worth its while. Nobody can read during a close, so none waits
     /// for the space that other volumes can spare. A change waits for that here, while the log is open.
     async fn await_spare_space(&self, log: &SharedLog, progress: &Progress) -> Result<(), Error> {
         let answer = self.while_open(log, self.gets_more_quota(log));
-        if let Ok(None | Some(true)) = progress.unless_withdrawn(answer).await {
-            return Ok(());
+        match progress.unless_withdrawn(answer).await {
+            Ok(Some(false)) | Err(Error::Full) => {}
+            outcome => return outcome.map(drop),
         }
         self.counters.borrow_mut().full_writes += 1;
         Err(Error::Full)
@@ -419,7 +392,8 @@ impl Sharer {
         for block in edges(&change.sectors) {
             let found = locate_committed(&self.committer, block..block + 1).await;
             if found.iter().any(|extent| extent.place == Place::Invalid) {
-                self.load(log, block..block + 1, None).await?;
+                self.load(log, sectors_of(&(block..block + 1)), None)
+                    .await?;
             }
         }
 
@@ -462,29 +436,23 @@ impl Sharer {
         })
     }
 
-    /// Reads blocks of at most [`READ_SECTORS`]. The last commit is read beside the log, since most blocks
-    /// have no entry.
+    /// Reads at most [`READ_SECTORS`]. It gives the blocks that they touch, of which only those sectors mean anything,
+    /// and the round trips. The last commit is read beside the log, since most blocks have no entry.
     async fn load(
         &self,
         log: &SharedLog,
-        blocks: Range<u64>,
+        sectors: Range<u64>,
         lookout: Option<&Lookout>,
-    ) -> Result<Collect, Error> {
+    ) -> Result<(Vec<Bytes>, u32), Error> {
+        let blocks = touched(&sectors);
         let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
         let meanwhile = committed.as_mut().then(|()| pending());
-        let reading = first(log.read(sectors_of(&blocks), true, lookout), meanwhile).await;
-        assert_eq!(reading.end, sectors_of(&blocks).end);
+        let reading = first(log.read(sectors.clone(), true, lookout), meanwhile).await;
+        assert_eq!(reading.end, sectors.end);
 
-        let is_unchanged = reading.entries.is_empty();
-        let unconfirmed = reading.entries.iter().filter(|_| reading.rounds > 1);
-        let unconfirmed = unconfirmed.copied().collect();
-        let collect = |items, rounds| Collect {
-            items,
-            rounds,
-            unconfirmed,
-        };
+        let is_unchanged = reading.runs.is_empty();
         // The commit's servers may be silent, and must then hold up only reads that have entries in hand.
-        let _room = (!is_unchanged).then_some(reading.room);
+        let room = reading.room.filter(|_| !is_unchanged);
         let overlay = Overlay::new(self.session(), reading.runs);
         let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
         let (mut contents, mut rounds) = (Vec::new(), reading.rounds);
@@ -492,8 +460,13 @@ impl Sharer {
         if overlay.uncovered(&blocks).next().is_some() {
             committed.as_mut().await;
             match committed.take_output().expect("it has ended") {
-                Ok((items, own)) if is_unchanged => return Ok(collect(items, own.max(rounds))),
+                Ok((items, own)) if is_unchanged => return Ok((items, own.max(rounds))),
                 Ok((items, own)) => (contents, rounds) = (items.concat(), own.max(rounds)),
+                // An invalid block stays so until all its sectors are written, also those that were not asked for.
+                Err(_) if sectors != sectors_of(&blocks) => {
+                    drop((room, overlay));
+                    return Box::pin(self.load(log, sectors_of(&blocks), lookout)).await;
+                }
                 // The invalid blocks may be among those that have been overwritten.
                 Err(_) => {
                     contents.resize(offset(blocks.end), 0);
@@ -507,7 +480,7 @@ impl Sharer {
         }
         contents.resize(offset(blocks.end), 0);
         overlay.paint(&blocks, &mut contents);
-        Ok(collect(vec![contents.into()], rounds))
+        Ok((vec![contents.into()], rounds))
     }
 
     /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other
@@ -519,20 +492,20 @@ impl Sharer {
         lookout: Option<&Lookout>,
     ) -> Extents {
         let committed = locate_committed(&self.committer, blocks.clone());
-        let names = (log.read(sectors_of(&blocks), false, lookout)).map(|it| (it.end, it.entries));
-        let ((end, entries), mut found) = join(names, committed).await;
+        let names = (log.read(sectors_of(&blocks), false, lookout)).map(|it| (it.end, it.runs));
+        let ((end, runs), mut found) = join(names, committed).await;
 
         let end = (blocks.start + found.blocks()).min(end / BLOCK_SECTORS);
-        for (number, named) in (1..).zip(&entries) {
-            let (changed, place) = match named.sectors.is_trim {
-                true => (filled(&named.sectors.range()), Place::Zeros),
-                false => (touched(&named.sectors.range()), Place::Invalid),
+        for (run, _) in runs {
+            let (changed, place) = match run.is_trim {
+                true => (filled(&run.range()), Place::Zeros),
+                false => (touched(&run.range()), Place::Invalid),
             };
             let blocks = changed.start.max(blocks.start)..changed.end.min(end);
             if !blocks.is_empty() {
                 found.insert(Extent {
                     blocks,
-                    number,
+                    number: 1,
                     place,
                 });
             }

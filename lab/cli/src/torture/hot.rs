@@ -65,9 +65,9 @@ pub struct Arguments {
     /// The processes that the clients are spread over
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     processes: u32,
-    /// Fail if a smaller percentage of the reads takes at most two rounds
+    /// Fail if a smaller percentage of the reads takes at most three rounds
     #[arg(long, default_value_t = 99.0)]
-    two_round_percent: f64,
+    three_round_percent: f64,
     /// One client in twenty dies in a write, others lie, and one server lists blocks and reports
     /// garbage falsely
     #[arg(long)]
@@ -271,9 +271,16 @@ fn lie(cluster: &Cluster, history: &Path, blocks: u64, end_ns: u64) -> Result<()
     let target = client::Target::of(cluster)?;
     let recorder = Recorder::create(history, Clock::local())?;
 
-    let modes = [Hoard, PartialCommit, MixedBlocks, LargestStamp, ForgedTags]
-        .into_iter()
-        .cycle();
+    let modes = [
+        Hoard,
+        OnlyAnnounce,
+        PartialCommit,
+        MixedBlocks,
+        LargestStamp,
+        ForgedTags,
+    ]
+    .into_iter()
+    .cycle();
     for mode in modes.take_while(|_| monotonic_ns() < end_ns) {
         let mut caller = Caller::new(&recorder, VOLUME);
         let block = rand::random_range(0..blocks);
@@ -406,14 +413,14 @@ fn report(counts: &[Counts], arguments: &Arguments) -> Result<()> {
     let reads: Vec<u64> = (0..=MAX_ROUNDS)
         .map(|rounds| counts.iter().map(|it| it.reads_by_rounds[rounds]).sum())
         .collect();
-    let percent = 100.0 * reads[..=2].iter().sum::<u64>() as f64 / reads.iter().sum::<u64>() as f64;
+    let percent = 100.0 * reads[..=3].iter().sum::<u64>() as f64 / reads.iter().sum::<u64>() as f64;
     println!(
-        "reads of 1, 2, … {MAX_ROUNDS} or more rounds: {:?}; {percent:.3}% took at most two",
+        "reads of 1, 2, … {MAX_ROUNDS} or more rounds: {:?}; {percent:.3}% took at most three",
         &reads[1..]
     );
     ensure!(
-        percent >= arguments.two_round_percent,
-        "too many reads took more than two rounds"
+        percent >= arguments.three_round_percent,
+        "too many reads took more than three rounds"
     );
     Ok(())
 }

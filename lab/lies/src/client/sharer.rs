@@ -11,7 +11,8 @@ use stonework_map::{
 };
 use stonework_seal::EntrySeal;
 use stonework_wire::{
-    Ask, Body, EntryHeader, EntryKind, EntryName, Named, Refusal, Replica, Reply, Sectors, Tag,
+    Announcement, Ask, Body, EntryHeader, EntryKind, EntryName, Finished, Highest, Named, Refusal,
+    Replica, Reply, Sectors, Tag,
 };
 
 use super::lying_client::LyingClient;
@@ -120,22 +121,41 @@ impl<'a> Sharer<'a> {
             .league_and(self.log_members(), self.code().faults())
     }
 
-    /// The timestamp that a correct writer would take.
-    pub fn next_time(&mut self) -> Result<u64> {
-        let ask = |server| (server, self.body(Ask::Time), Bytes::new());
+    /// What each member that answers knows of the attacked block.
+    fn survey(&mut self) -> Result<BTreeMap<ServerId, Highest>> {
+        let (sectors, wants_data) = (self.block_in(SECTOR_BYTES), false);
+        let body = self.body(Ask::Highest {
+            sectors,
+            wants_data,
+        });
+        let ask = |server| (server, body.clone(), Bytes::new());
         let requests = self.log_members().into_iter().map(ask).collect();
-        let mut times = Vec::new();
-        for answer in self.ask(requests)? {
-            if let Ok(Reply::Time(time, _)) = answer.result {
-                times.push(time);
-            }
-        }
+        let answers = self.ask(requests)?;
+        let known = answers
+            .into_iter()
+            .filter_map(|answer| match answer.result {
+                Ok(Reply::Highest(highest)) => Some((answer.server, *highest)),
+                _ => None,
+            });
+        Ok(known.collect())
+    }
+
+    /// A number above those that the attacked block has.
+    pub fn next_time(&mut self) -> Result<u64> {
+        let number = |it: Highest| {
+            it.named
+                .iter()
+                .chain(&it.announced)
+                .map(|it| it.name.number)
+                .max()
+        };
+        let mut times = Vec::from_iter(self.survey()?.into_values().filter_map(number));
         times.sort_unstable();
         let believed = times.iter().rev().nth(self.code().faults());
         Ok(believed.map_or(1, |time| time.saturating_add(1)))
     }
 
-    /// A write of the attacked block with this seal, at the next timestamp.
+    /// A write of the attacked block with this seal, at the next number.
     pub fn draft(&mut self, (seal, fragments): (EntrySeal, Vec<Bytes>)) -> Result<Draft> {
         let Range { start, end } = self.block_in(SECTOR_BYTES);
         let is_trim = seal.payload_bytes() == 0;
@@ -216,6 +236,30 @@ impl<'a> Sharer<'a> {
         Ok(self.positions(servers).into_iter().map(store).collect())
     }
 
+    /// The members, outside the league, that do not refuse. Those beyond the payloads get none.
+    pub fn repliers(
+        &mut self,
+        body: &Body,
+        payloads: impl IntoIterator<Item = Bytes>,
+    ) -> Result<Vec<ServerId>> {
+        let payloads = payloads.into_iter().chain(std::iter::repeat(Bytes::new()));
+        let members = self.log_members().into_iter().zip(payloads);
+        let requests = members.map(|(server, payload)| (server, body.clone(), payload));
+        let answers = self.ask(requests.collect())?.into_iter();
+        let replies = answers.filter(|answer| answer.result.is_ok());
+        Ok(replies.map(|answer| answer.server).collect())
+    }
+
+    /// The request that announces the entry as the write with this serial.
+    pub fn announcement(&self, draft: &Draft, serial: u64) -> Body {
+        let (name, sectors) = (self.name_of(draft), draft.sectors);
+        self.body(Ask::Announce(Announcement {
+            writer: 0,
+            serial,
+            named: Named { name, sectors },
+        }))
+    }
+
     /// The tags of those of these members that take the entry, outside the league.
     pub fn store(&mut self, draft: &Draft, servers: &[ServerId]) -> Result<Tags> {
         let requests = self.stores(draft, servers)?;
@@ -255,7 +299,10 @@ impl<'a> Sharer<'a> {
         proof: impl Fn(&Self, Position) -> Vec<(Position, Tag)>,
     ) -> Result<()> {
         let collect = |(to, server)| {
-            let ask = Ask::Collect(vec![(self.name_of(draft), proof(self, to))]);
+            let ask = Ask::Collect {
+                tags: vec![(self.name_of(draft), proof(self, to))],
+                finished: Finished::default(),
+            };
             (server, self.body(ask), Bytes::new())
         };
         let requests = (0..).zip(self.log_members()).map(collect).collect();
@@ -271,8 +318,8 @@ impl<'a> Sharer<'a> {
         Ok(takers)
     }
 
-    /// Like [`Sharer::write`], but leaves out the takers that may have been right not to check the
-    /// entry. Beside correct clients, a higher one may have superseded it, or a reader written it back.
+    /// Like [`Sharer::write`], but leaves out the takers that may have had the entry from a reader's
+    /// write-back. Beside correct clients, a higher one may have superseded it since.
     pub fn write_falsely(&mut self, draft: &Draft) -> Result<Vec<ServerId>> {
         let takers = self.write(draft)?;
         let (name, sectors) = (self.name_of(draft), draft.sectors);
@@ -280,9 +327,12 @@ impl<'a> Sharer<'a> {
         let fetch = |&server| (server, body.clone(), Bytes::new());
 
         let mut answers = self.ask(takers.iter().map(fetch).collect())?;
+        let known = self.survey()?;
+        let has_higher = |it: &Highest| it.named.iter().any(|it| it.name > name);
         answers.retain(|answer| match &answer.result {
             Ok(Reply::Replica(replica)) => replica.positions.len() == 1,
-            Err(Refusal::Collected | Refusal::Superseded(_) | Refusal::Busy) => false,
+            Ok(Reply::Denied) => known.get(&answer.server).is_some_and(|it| !has_higher(it)),
+            Err(Refusal::NeedsClose | Refusal::Superseded(_) | Refusal::Busy) => false,
             _ => true,
         });
         Ok(answers.iter().map(|answer| answer.server).collect())

@@ -7,6 +7,9 @@ use stonework_volume::Role;
 use super::Run;
 use crate::{Action, FalseWrite, Lie, NodeId, Site};
 
+const AHEAD: u64 = FalseWrite::AHEAD;
+const LEAP: u64 = FalseWrite::LEAP;
+
 /// Like [`crate::Story::writers`], with liars among the log's members.
 fn writers<const N: usize>(run: &mut Run) -> [NodeId; N] {
     let writers = run.story.writers();
@@ -185,7 +188,10 @@ pub fn share_with_a_liar(run: &mut Run) {
         reaches: run.story.positions(reached.clone()),
         tags_reach: run.story.positions(reached),
         forges_tags: run.one_in(2),
-        ..FalseWrite::new(0..8, run.pick([1, 5, 5, 5, 1 << 49, 1 << 49, u64::MAX]))
+        ..FalseWrite::new(
+            0..8,
+            run.pick([1, AHEAD, AHEAD, AHEAD, LEAP, LEAP, u64::MAX]),
+        )
     };
     run.story.write_falsely(liar, write);
     collect(run);
@@ -203,7 +209,7 @@ pub fn share_with_a_liar(run: &mut Run) {
     }
 }
 
-/// A liar's timestamp is so far ahead that its signature does not make a writer follow it.
+/// A liar's number is so far ahead that a writer follows it only if it must.
 pub fn write_after_a_leap(run: &mut Run) {
     let [writer, reader] = writers(run);
     run.miss(None, Site::Append, Run::back);
@@ -213,7 +219,7 @@ pub fn write_after_a_leap(run: &mut Run) {
     }
     let write = FalseWrite {
         reaches: run.story.positions(run.line.concat()),
-        ..FalseWrite::new(0..8, 1 << 49)
+        ..FalseWrite::new(0..8, LEAP)
     };
     run.story.write_falsely(liar, write);
     run.story.read(reader, 0);

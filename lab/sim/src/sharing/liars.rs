@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stonework_lab_history::Value;
+use stonework_lab_lying_host::invent_announcements;
 use stonework_log::replica::{self, TagKey};
 use stonework_map::{Digest, Grant, NodeKey, Position, Signed};
 use stonework_seal::lies::entry_with_junk;
 use stonework_task::Session;
 use stonework_wire::{
-    Ask, Body, EntryHeader, EntryKind, EntryName, Named, Priority, Refusal, Replica, Reply, Sectors,
+    Ask, Body, EntryHeader, EntryKind, EntryName, Finished, Highest, Named, Priority, Refusal,
+    Replica, Reply, Sectors,
 };
 
 use super::Sharer;
@@ -27,31 +29,38 @@ impl Lie {
         salt: u64,
         knowledge: &Knowledge,
     ) -> Option<Result<Reply, Refusal>> {
-        let highest = |named, sectors: &Range<u64>| Reply::Highest {
-            named,
-            end: sectors.end,
-            enclosed: Vec::new(),
+        let unit = replica::unit_sectors(knowledge.latest);
+        let highest = |named, sectors: &Range<u64>| {
+            Reply::Highest(Box::new(Highest {
+                named,
+                end: sectors.end.checked_next_multiple_of(unit).unwrap_or(0),
+                ..Highest::default()
+            }))
         };
         Some(Ok(match (ask, self) {
             (Ask::Store { .. }, Self::Corrupt) => Reply::Tags(vec![[7; 16]; 12]),
             (Ask::Store { replica, .. }, _) => {
                 knowledge.tags(replica).unwrap_or(Reply::Tags(Vec::new()))
             }
-            (Ask::Time, Self::Deny) => Reply::Time(0, None),
-            (Ask::Time, Self::Boast | Self::Invent) => Reply::Time(u64::MAX - 1, None),
+            (Ask::Confirm, _) => Reply::Done,
+            (Ask::Announce(_), Self::Deny) => Reply::Number(0),
+            (Ask::Announce(_), Self::Boast) => Reply::Number(u64::MAX - 1),
+            (Ask::Announce(it), Self::Invent) => {
+                Reply::Number(it.named.name.number.saturating_add(salt % 500))
+            }
             (Ask::Highest { sectors, .. }, Self::Deny) => highest(Vec::new(), sectors),
-            (Ask::Highest { sectors, below, .. }, Self::Boast | Self::Invent) => {
+            (Ask::Highest { sectors, .. }, Self::Boast | Self::Invent) => {
                 let (number, salt) = if self == Self::Boast {
                     (u64::MAX, 0)
                 } else {
-                    (1 + salt % 4, salt)
+                    (1 << (salt % 32), salt)
                 };
                 let name = EntryName {
-                    number: number.min(below.map_or(u64::MAX, |it| it.name.number - 1)),
+                    number,
                     digest: Digest::HIGHEST,
                 };
                 let sectors_of_it = Sectors {
-                    start: sectors.start + salt % 3,
+                    start: sectors.start.saturating_add(salt % 3),
                     end: sectors.end.saturating_sub(salt % 5),
                     is_trim: salt.is_multiple_of(2),
                 };
@@ -66,10 +75,14 @@ impl Lie {
                     name,
                     sectors: sectors_of_it,
                 };
-                highest(Vec::from_iter((name.number > 0).then_some(named)), sectors)
+                let mut reply = highest(vec![named], sectors);
+                if salt % 4 < 2 {
+                    invent_announcements(ask, &mut reply, number, unit);
+                }
+                reply
             }
             (Ask::Fetch(_), Self::Deny) => Reply::Denied,
-            (Ask::Fetch(_), Self::Boast) => return Some(Err(Refusal::Collected)),
+            (Ask::Fetch(_), Self::Boast) => return Some(Err(Refusal::NeedsClose)),
             _ => return None,
         }))
     }
@@ -91,7 +104,7 @@ impl Knowledge<'_> {
 pub struct FalseWrite {
     /// What it writes.
     pub sectors: Range<u64>,
-    /// Its timestamp.
+    /// Its number. A correct writer's is about the simulator's time in microseconds.
     pub time: u64,
     /// The members whose hashes in the seal are junk.
     pub junk: Vec<Position>,
@@ -106,7 +119,13 @@ pub struct FalseWrite {
 }
 
 impl FalseWrite {
-    /// A write to a log of six members that is false in nothing but its timestamp, and has no tags passed on.
+    /// A number above every correct writer's guess, which all members take.
+    pub const AHEAD: u64 = 1 << 50;
+
+    /// A number that a member takes only once [`World::advance_clock`] has been called for it.
+    pub const LEAP: u64 = replica::MAX_UNCHECKED_NUMBER + Self::AHEAD;
+
+    /// A write to a log of six members that is not announced, and has no tags passed on.
     pub fn new(sectors: Range<u64>, time: u64) -> Self {
         Self {
             sectors,
@@ -121,21 +140,35 @@ impl FalseWrite {
 }
 
 impl World {
-    /// Has a lying sharer ask every member these things, and returns once it has sent them.
-    pub fn ask_falsely(&mut self, node: NodeId, asks: Vec<(Ask, Bytes)>) -> Option<()> {
+    /// Has a lying sharer ask the members at these positions these things, and returns once it has sent them.
+    pub fn ask_falsely(
+        &mut self,
+        node: NodeId,
+        positions: &[Position],
+        asks: Vec<(Ask, Bytes)>,
+    ) -> Option<()> {
         let Sharer::Lying(session, _) = self.sharer(node)? else {
             return None;
         };
         let session = session.clone();
+        self.inform_liar(node, &session);
         self.turn(node, |_| {
             let (mut round, log) = (session.round(Priority::Guest), &session.volume().log);
-            for ((ask, payload), seat) in asks
-                .iter()
-                .flat_map(|ask| log.members.iter().map(move |seat| (ask.clone(), seat)))
-            {
-                round.send(seat.server, Body::Shared { log: log.id, ask }, payload);
+            for (ask, payload) in asks {
+                let body = Body::Shared { log: log.id, ask };
+                for &position in positions {
+                    let server = log.members[usize::from(position)].server;
+                    round.send(server, body.clone(), payload.clone());
+                }
             }
         })
+    }
+
+    fn inform_liar(&mut self, node: NodeId, session: &Session) {
+        let credentials = (self.nodes[&node].attachment).and_then(|id| self.credentials_of(id));
+        if let Some(credentials) = credentials.filter(|it| it.grant.is_some()) {
+            session.update(credentials);
+        }
     }
 
     /// Has a lying sharer send an entry to the newest log that it may know of. If it is a writer's and is
@@ -145,11 +178,8 @@ impl World {
             return None;
         };
         let (session, since) = (session.clone(), *since);
-        let id = self.nodes[&node].attachment?;
-        let key = self.attachment(id).key;
-        if let Some(credentials) = self.credentials_of(id).filter(|it| it.grant.is_some()) {
-            session.update(credentials);
-        }
+        let key = self.attachment(self.nodes[&node].attachment?).key;
+        self.inform_liar(node, &session);
 
         let grant = session.credentials().grant.clone()?;
         let number = self.judge.borrow_mut().history.tick();
@@ -232,7 +262,10 @@ async fn send(
             let tag = own.as_ref().and_then(|own| own.get(to).copied());
             Some((from, tag.or(write.forges_tags.then_some([1; 16]))?))
         };
-        let ask = Ask::Collect(vec![(name, (0..).zip(&tags).filter_map(tag).collect())]);
+        let ask = Ask::Collect {
+            tags: vec![(name, (0..).zip(&tags).filter_map(tag).collect())],
+            finished: Finished::default(),
+        };
         round.send(
             log.members[to].server,
             Body::Shared { log: log.id, ask },

@@ -1,6 +1,7 @@
 //! Shared mode: several attachments at once, each with a [`Handle`].
 
 mod liars;
+mod order;
 mod scripts;
 mod story;
 
@@ -14,6 +15,7 @@ use stonework_task::Session;
 use stonework_volume::{Error, Handle, Resources, Role};
 
 pub use liars::FalseWrite;
+pub use order::play_one_block;
 pub(crate) use scripts::play_in;
 pub use scripts::{FIRST_SHARED_SEED, SHARED_SCRIPTS};
 
@@ -96,9 +98,9 @@ impl World {
         }
     }
 
-    /// Puts a server's wall clock days ahead, until it restarts.
+    /// Puts a server's wall clock to the year 2038, until it restarts.
     pub fn advance_clock(&mut self, server: ServerId) -> Option<()> {
-        let clock = self.now + Duration::from_secs(1 << 20);
+        let clock = self.now + Duration::from_secs(1 << 31);
         self.turn(self.machine(server).node?, |node| {
             node.server().member.set_wall_clock(clock)
         })

@@ -4,9 +4,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_lab_lying_host::false_announcements;
 use stonework_map::Position;
 use stonework_volume::Role;
 
@@ -27,7 +29,7 @@ pub const SHARED_SCRIPTS: &[(&str, &str)] = &[
     ("hot-block", "Join Join Write Read Write Write Read Burst Wait Write Read Burst Read Reclose Read"),
     ("collected-fetch", "Join Write Write@Append Read@Fetch Write Wait Go Go Read"),
     ("collected-names", "Join Write Read@Name Write Write Wait Write Go Reclose Read"),
-    ("collected-descent", "Join Write Write@Append Read@Fetch Write Wait Go Go Read"),
+    ("replaced-guess", "Join Join Write@Name Patch Write@Name Read Go Patch@Append Read Go Go Read"),
     ("collected-restart", "Join Write Write Write Wait Read Restart Admit Write@Append Read Reclose Read"),
     ("interrupted", "Join Write@Append Reclose Read Write Read Reclose Go Read"),
     ("interrupted-answer", "Join Write@Answer Read Patch Write Reclose Read Go Read"),
@@ -250,7 +252,13 @@ impl World {
 
         let (blocks, sectors) = (self.hot_blocks(), self.hot_sectors());
         match step {
-            Step::Join => _ = self.join(Role::Sharer),
+            Step::Join => {
+                let (node, lead_us) = (
+                    self.join(Role::Sharer)?,
+                    pick(rng, [0, 0, 100, 100_000, 1 << 40]),
+                );
+                self.skew_clock(node, Duration::from_micros(lead_us))?
+            }
             Step::Hold => _ = self.join(Role::Holder),
             Step::Promote => _ = (attached.into_iter()).find_map(|node| self.promote(node)),
             Step::Watch => _ = self.join(Role::Reader),
@@ -286,6 +294,11 @@ impl World {
             Step::Other(Action::Read) => self.read_hot_blocks(reader?),
             Step::Other(Action::OldRead) => self.read_hot_blocks(old_reader?),
             Step::Other(Action::Status) => _ = self.status(reader?, 0..4),
+            Step::Other(Action::Lie) if rng.random_ratio(1, 3) => {
+                let FalseWrite { time, reaches, .. } = self.false_write(blocks.clone(), rng);
+                let asks = false_announcements(blocks, time, rng).into_iter();
+                self.ask_falsely(liar?, &reaches, asks.map(|it| (it, Bytes::new())).collect())?
+            }
             Step::Other(Action::Lie) => {
                 let write = self.false_write([blocks, sectors].choose(rng)?.clone(), rng);
                 self.write_falsely(liar?, write)?
@@ -326,7 +339,7 @@ impl World {
     }
 
     fn false_write(&self, sectors: Range<u64>, rng: &mut ChaCha8Rng) -> FalseWrite {
-        let (code, now) = (self.setup.code.log(), self.now.as_nanos() as u64);
+        let (code, now) = (self.setup.code.log(), self.now.as_micros() as u64);
         let some = |rng: &mut ChaCha8Rng, left_out: usize| {
             (0..code.width() as Position)
                 .choose_multiple(rng, code.width() - left_out * code.faults())
@@ -338,7 +351,21 @@ impl World {
         ];
         FalseWrite {
             sectors,
-            time: pick(rng, [0, 1, 2, 3, 5, 9, now, now, now + (1 << 49), u64::MAX]),
+            time: pick(
+                rng,
+                [
+                    0,
+                    1,
+                    now.saturating_sub(30_000),
+                    now,
+                    now,
+                    now + 30_000,
+                    FalseWrite::AHEAD,
+                    FalseWrite::AHEAD,
+                    FalseWrite::LEAP,
+                    u64::MAX,
+                ],
+            ),
             junk: some(rng, left_out[0]),
             reaches: some(rng, left_out[1]),
             tags_reach: some(rng, left_out[2]),

@@ -1,10 +1,21 @@
 //! The steps of stories about shared mode. Members are named by their servers, as in other stories.
 
+use std::ops::Range;
+
 use stonework_map::{Position, ServerId};
 use stonework_volume::Role;
+use stonework_wire::{Announcement, Ask, EntryName, Named, Sectors};
 
 use super::FalseWrite;
 use crate::{Action, Call, NodeId, Servers, Story, Verdict};
+
+impl crate::World {
+    /// Puts a host's wall clock ahead of all others by so much.
+    pub fn skew_clock(&mut self, node: NodeId, lead: std::time::Duration) -> Option<()> {
+        let clock = self.now + lead;
+        self.turn(node, |it| it.driver.context().set_wall_clock(clock))
+    }
+}
 
 impl Story {
     /// Attaches the volume to one more host, and tells the others.
@@ -73,6 +84,36 @@ impl Story {
     /// Has a lying sharer send an entry.
     pub fn write_falsely(&mut self, liar: NodeId, write: FalseWrite) {
         (self.world.write_falsely(liar, write)).expect("the host is a liar");
+        self.then(());
+    }
+
+    /// Has a lying sharer tell these members of a write with this number, which it never sends.
+    pub fn announce_falsely(
+        &mut self,
+        liar: NodeId,
+        sectors: Range<u64>,
+        number: u64,
+        members: impl Servers,
+    ) {
+        let (name, Range { start, end }) = (
+            EntryName {
+                number,
+                ..Default::default()
+            },
+            sectors,
+        );
+        let sectors = Sectors {
+            start,
+            end,
+            is_trim: false,
+        };
+        let ask = Ask::Announce(Announcement {
+            writer: start,
+            serial: number,
+            named: Named { name, sectors },
+        });
+        let (positions, asks) = (self.positions(members), vec![(ask, Default::default())]);
+        (self.world.ask_falsely(liar, &positions, asks)).expect("the host is a liar");
         self.then(());
     }
 

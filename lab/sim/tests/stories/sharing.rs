@@ -1,20 +1,26 @@
 //! Each sector of a shared volume is a register, whatever its members and its other clients do.
 
+use std::time::Duration;
+
 use stonework_lab_sim::{Action, FalseWrite, Lie, NodeId, Setup, Site, Story};
 use stonework_map::ServerId;
-use stonework_volume::{Reply, Role};
+use stonework_volume::Role;
+
+use crate::dead_sharers::hurry;
 
 /// Longer than members wait before they drop what is overwritten.
 const BEYOND_THE_GRACE: u64 = 2;
 
-/// Three writes are acknowledged on the word of the liar 0, and without 5.
+/// Three writes are acknowledged on the word of the liar 0, and 5 hears nothing of them.
 fn write_to_a_bare_quorum(story: &mut Story, writer: NodeId) {
     story.corrupt(0, Lie::Deny);
-    story.hold_for(writer, Site::Append, [5]);
+    for site in [Site::Name, Site::Append] {
+        story.hold_for(writer, site, [5]);
+    }
     (0..3).for_each(|_| assert!(story.write(writer, 0).is_done()));
 }
 
-/// Reads block 0, and does not hear which entries or timestamps these members have.
+/// Reads block 0, and does not hear which entries or announcements these members have.
 fn read_without<const N: usize>(
     story: &mut Story,
     reader: NodeId,
@@ -22,16 +28,6 @@ fn read_without<const N: usize>(
 ) -> stonework_lab_sim::Call {
     story.hold_for(reader, Site::Name, unheard);
     story.read(reader, 0)
-}
-
-/// What a read of block 0 has found in its first two sectors.
-fn first_sectors(story: &mut Story, read: stonework_lab_sim::Call) -> [Vec<u8>; 2] {
-    story.must_succeed(read.clone());
-    let Some(Ok(Reply::Read { data, .. })) = read.outcome() else {
-        panic!("a promise is broken: Stall: a read has not ended")
-    };
-    let data = data.into_bytes();
-    [0, 512].map(|start| data[start..][..512].to_vec())
 }
 
 /// Lets the members drop what they may.
@@ -47,7 +43,7 @@ pub fn close(story: &mut Story) {
 }
 
 /// A reader would wait for the member that this closer does not hear.
-fn close_without(story: &mut Story, unheard: u32) {
+pub fn close_without(story: &mut Story, unheard: u32) {
     story.hold(Site::List, [unheard]);
     close(story);
     story.wait(3);
@@ -81,10 +77,11 @@ fn a_reader_takes_the_third_highest_of_five_names() {
 }
 
 #[test]
-fn a_writer_takes_the_third_highest_of_five_timestamps() {
+fn a_writer_whose_clock_is_behind_goes_above_what_three_of_five_members_know() {
     for unheard in [3..5, 4..5] {
         Story::tell(|story| {
             let [first, second, reader] = story.writers();
+            hurry(story, first);
             write_to_a_bare_quorum(story, first);
             story.hold_for(second, Site::Name, unheard.clone());
             story.write(second, 0);
@@ -94,7 +91,7 @@ fn a_writer_takes_the_third_highest_of_five_timestamps() {
 }
 
 #[test]
-fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
+fn a_writer_follows_a_number_far_ahead_that_three_of_five_members_have() {
     for unheard in [3..5, 4..5] {
         Story::tell(|story| {
             let [writer, reader] = story.writers();
@@ -102,7 +99,7 @@ fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
             story.hold(Site::Append, [5]);
             let liar = story.join_lying(Role::Sharer);
             (0..6).for_each(|it| _ = story.world.advance_clock(ServerId(it)));
-            story.write_falsely(liar, FalseWrite::new(0..8, 1 << 49));
+            story.write_falsely(liar, FalseWrite::new(0..8, FalseWrite::LEAP));
             assert!(story.read(reader, 0).is_done());
             story.hold_for(writer, Site::Name, unheard.clone());
             story.write(writer, 0);
@@ -111,23 +108,95 @@ fn a_writer_follows_a_timestamp_far_ahead_that_three_of_five_members_have() {
     }
 }
 
+/// The writer's first five answers are the liar's, the fast clock's, and three that know no such number.
 #[test]
 fn a_liar_and_a_fast_clock_do_not_stop_shared_writes() {
+    for sectors in [0..8, 8..16] {
+        Story::tell(|story| {
+            let [writer, _] = story.writers();
+            story.corrupt(0, Lie::Boast);
+            story.world.advance_clock(ServerId(1));
+            let liar = story.join_lying(Role::Sharer);
+            story.write_falsely(liar, FalseWrite::new(sectors.clone(), FalseWrite::LEAP));
+            story.step(Action::Outage);
+
+            let last = story.hold_for(writer, Site::Name, [5]);
+            let write = story.write(writer, 0);
+            story.go(last);
+            story.must_succeed(write);
+        });
+    }
+}
+
+#[test]
+fn a_number_that_only_fast_clocks_allow_has_the_log_closed() {
     Story::tell(|story| {
         let [writer, _] = story.writers();
-        story.corrupt(0, Lie::Boast);
-        story.world.advance_clock(ServerId(1));
+        (1..4).for_each(|it| _ = story.world.advance_clock(ServerId(it)));
         let liar = story.join_lying(Role::Sharer);
-        story.write_falsely(liar, FalseWrite::new(8..16, 1 << 49));
+        story.announce_falsely(liar, 0..8, FalseWrite::LEAP, 0..6);
+        let write = story.write(writer, 0);
+        story.must_end(write);
+    });
+}
 
-        story.hold_for(writer, Site::Name, [5]);
+#[test]
+fn members_whose_clocks_show_1970_take_a_writers_guess() {
+    for years in [56, 100_000] {
+        Story::tell(|story| {
+            let [writer, _] = story.writers();
+            (story.world).skew_clock(writer, Duration::from_secs(years * 365 * 86_400));
+            let write = story.write(writer, 0);
+            story.must_succeed(write);
+        });
+    }
+}
+
+#[test]
+fn a_read_does_not_wait_for_writes_that_are_announced_after_it_has_begun() {
+    Story::tell(|story| {
+        let [first, second, reader] = story.writers();
+        story.step(Action::Outage);
+        let appends = [first, second].map(|it| story.hold_for(it, Site::Append, 0..6));
+        story.write(first, 0);
+        let read = story.read(reader, 0);
+        story.write(second, 0);
+        story.go(appends[0]);
+        story.must_end(read);
+    });
+}
+
+#[test]
+fn a_lying_reader_makes_no_read_wait() {
+    Story::tell(|story| {
+        let [_, reader] = story.writers();
+        let liar = story.join_lying(Role::Reader);
+        story.announce_falsely(liar, 0..8, 1, 0..6);
+        let read = story.read(reader, 0);
+        story.must_succeed(read);
+    });
+}
+
+#[test]
+fn a_liars_announcements_stay_within_its_share_of_the_log() {
+    Story::tell(|story| {
+        let [writer, _] = story.writers();
+        let (liar, quota) = (
+            story.join_lying(Role::Sharer),
+            story.record().log.quota_bytes,
+        );
+        for number in 1..quota / 20_000 + 10 {
+            story.announce_falsely(liar, 128..256, number, 0..6);
+        }
+        let used = story.world.log_bytes(ServerId(0));
+        story.must_fit(used, quota / 2);
         let write = story.write(writer, 0);
         story.must_succeed(write);
     });
 }
 
 #[test]
-fn no_sharer_can_take_the_last_timestamp() {
+fn no_sharer_can_take_the_last_number() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
         let liar = story.join_lying(Role::Sharer);
@@ -152,13 +221,14 @@ fn a_liar_that_names_one_invention_after_another_does_not_detain_a_reader() {
 }
 
 #[test]
-fn a_reader_goes_on_below_an_entry_that_does_not_count() {
+fn a_reader_has_the_log_closed_for_an_entry_that_does_not_count() {
     Story::tell(|story| {
         let [writer, reader] = story.writers();
         story.write(writer, 0);
         story.hold_for(writer, Site::Append, 1..6);
         story.write(writer, 0);
         let read = read_without(story, reader, [5]);
+        story.wait(2);
         story.must_succeed(read);
     });
 }
@@ -239,7 +309,7 @@ fn an_entry_with_a_junk_hash_counts_and_is_written_back() {
         let write = FalseWrite {
             junk: story.positions([5]),
             tags_reach: story.positions(0..6),
-            ..FalseWrite::new(0..8, 5)
+            ..FalseWrite::new(0..8, FalseWrite::AHEAD)
         };
         story.write_falsely(liar, write);
         collect(story);
@@ -283,75 +353,6 @@ fn an_entry_stays_until_all_its_sectors_are_overwritten() {
 }
 
 #[test]
-fn two_reads_of_a_block_agree_on_the_order_of_two_writes_of_its_sectors() {
-    Story::tell(|story| {
-        let [slow_writer, writer, slow_reader, reader] = story.writers();
-        let appends = story.hold_for(slow_writer, Site::Append, 1..6);
-        story.patch(slow_writer, 0..1);
-        let fetches = story.hold_for(slow_reader, Site::Fetch, 0..6);
-        let slow_read = read_without(story, slow_reader, [5]);
-        story.patch(writer, 1..2);
-        let read = read_without(story, reader, [0]);
-        story.wait(1);
-        story.go(appends);
-        story.go(fetches);
-
-        let written = [slow_read, read].map(|it| first_sectors(story, it).map(|it| it != [0; 512]));
-        assert!(
-            written != [[true, false], [false, true]],
-            "a promise is broken: Wrong: each read has only the write that the other lacks"
-        );
-    });
-}
-
-/// Each answer to the reader has a new entry of one sector, which member 5 lacks.
-#[test]
-fn a_writer_that_keeps_changing_a_sector_does_not_detain_a_reader_of_its_block() {
-    for has_manager in [true, false] {
-        Story::tell(|story| {
-            let [writer, reader] = story.writers();
-            if !has_manager {
-                story.step(Action::Outage);
-            }
-            story.hold_for(writer, Site::Append, [5]);
-            let mut questions = story.hold_for(reader, Site::Name, 1..6);
-            let (read, log) = (read_without(story, reader, [0]), story.record().log.id);
-            for _ in 0..10 {
-                let write = story.patch(writer, 0..1);
-                assert!(story.must_end(write));
-                let next = story.hold_for(reader, Site::Name, 1..6);
-                story.go(std::mem::replace(&mut questions, next));
-                story.wait(1);
-            }
-            story.must_succeed(read);
-            assert_eq!(story.record().log.id > log, has_manager);
-        });
-    }
-}
-
-/// An open bug. Only consensus could keep the first write from landing below the second.
-#[test]
-#[should_panic(expected = "the block's write is both before and after the sector's")]
-fn a_write_of_a_block_and_one_of_its_sector_have_one_order() {
-    Story::tell(|story| {
-        let [slow_writer, writer, reader] = story.writers();
-        let appends = story.hold_for(slow_writer, Site::Append, 0..6);
-        story.write(slow_writer, 0);
-        (0..2).for_each(|_| _ = story.patch(writer, 1..2));
-        let read = story.read(reader, 0);
-        let [old_first, patched] = first_sectors(story, read);
-
-        story.go(appends);
-        let read = story.read(reader, 0);
-        let [first, second] = first_sectors(story, read);
-        assert!(
-            first == old_first || second != patched,
-            "the block's write is both before and after the sector's"
-        );
-    });
-}
-
-#[test]
 fn an_entry_needs_five_true_tags_to_supersede_another() {
     for (forges_tags, closes) in [(false, false), (true, false), (false, true), (true, true)] {
         Story::tell(|story| {
@@ -363,7 +364,7 @@ fn an_entry_needs_five_true_tags_to_supersede_another() {
                 reaches: story.positions(0..4),
                 tags_reach: story.positions(0..4),
                 forges_tags,
-                ..FalseWrite::new(0..8, 5)
+                ..FalseWrite::new(0..8, FalseWrite::AHEAD)
             };
             story.write_falsely(liar, write);
             collect(story);
@@ -379,7 +380,7 @@ fn an_entry_needs_five_true_tags_to_supersede_another() {
 }
 
 #[test]
-fn a_member_does_not_deny_to_a_reader_what_it_has_collected() {
+fn a_reader_concludes_nothing_from_the_denial_of_a_collected_entry() {
     Story::tell(|story| {
         let [first, second, third, reader] = story.writers();
         story.hold_for(first, Site::Collect, 0..6);
@@ -400,9 +401,8 @@ fn a_member_does_not_deny_to_a_reader_what_it_has_collected() {
     });
 }
 
-/// Such denials would leave the entry in doubt.
 #[test]
-fn a_reader_starts_again_once_most_members_have_collected_its_candidate() {
+fn a_reader_asks_again_once_most_members_have_collected_its_candidate() {
     Story::tell(|story| {
         let [first, second, reader] = story.writers();
         story.step(Action::Outage);
@@ -433,7 +433,7 @@ fn a_reader_does_not_fall_through_the_gap_that_collection_has_left() {
 
             let fetches = story.hold_for(reader, Site::Fetch, 0..6);
             story.delay(Site::Name, [5], |story| _ = story.read(reader, 0));
-            let descent = story.hold_for(reader, Site::Name, 0..6);
+            let questions = story.hold_for(reader, Site::Name, 0..6);
             story.go(fetches);
 
             (0..2).for_each(|_| _ = story.write(first, 0));
@@ -442,7 +442,7 @@ fn a_reader_does_not_fall_through_the_gap_that_collection_has_left() {
                 story.restart(0..6);
                 story.heartbeats(0..6);
             }
-            story.go(descent);
+            story.go(questions);
             story.wait(1);
         });
     }
@@ -647,17 +647,41 @@ fn reads_go_on_in_a_full_log_whose_members_have_given_their_room_to_different_wr
     });
 }
 
-/// Each half of the members gives all its writers' room to entries that the other half lacks.
+/// Liars fill member 5, so that it refuses the announcement. The reader cannot do without it.
 #[test]
-#[should_panic(expected = "a call has the outcome None")]
-fn reads_go_on_in_a_full_log_whose_members_have_no_entry_in_common() {
+fn a_member_that_is_full_for_writers_takes_a_write_back() {
+    Story::tell(|story| {
+        let [dead, reader] = story.writers();
+        let (liars, quota) = (
+            [(); 12].map(|()| story.join_lying(Role::Sharer)),
+            story.record().log.quota_bytes,
+        );
+        story.step(Action::Outage);
+        for (liar, round) in liars.into_iter().zip(1..) {
+            for number in 0..(quota >> round) / 2000 + 2 {
+                story.announce_falsely(liar, 8..16, 1 + number, [5]);
+            }
+        }
+        story.hold_for(dead, Site::Append, 4..6);
+        story.write(dead, 0);
+        story.power_off(dead);
+
+        story.corrupt(0, Lie::Silent);
+        let read = story.read(reader, 0);
+        story.must_end(read);
+    });
+}
+
+/// Half of the writers reach only half of the members at these sites, and the others only the rest.
+fn fill_each_half_of_a_log(sites: &[Site]) {
     Story::tell(|story| {
         let [reader, writers @ ..] = story.writers::<9>();
         story.step(Action::Outage);
         let blocks = story.record().log.quota_bytes / 8000;
         for (index, writer) in (0..).zip(writers) {
-            let unreached = if index < 4 { 3..6 } else { 0..3 };
-            story.hold_for(writer, Site::Append, unreached);
+            for &site in sites {
+                story.hold_for(writer, site, if index < 4 { 3..6 } else { 0..3 });
+            }
             (0..blocks).for_each(|block| _ = story.write(writer, index * blocks + block));
         }
 
@@ -666,6 +690,18 @@ fn reads_go_on_in_a_full_log_whose_members_have_no_entry_in_common() {
             story.must_succeed(read);
         }
     });
+}
+
+#[test]
+fn an_announcement_keeps_room_for_its_entrys_write_back() {
+    fill_each_half_of_a_log(&[Site::Append]);
+}
+
+/// An open bug. Each half gives all its writers' room to announcements that the other half lacks.
+#[test]
+#[should_panic(expected = "a call has the outcome None")]
+fn reads_go_on_in_a_full_log_whose_members_have_no_entry_in_common() {
+    fill_each_half_of_a_log(&[Site::Name, Site::Append]);
 }
 
 #[test]

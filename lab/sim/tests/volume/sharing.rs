@@ -10,7 +10,9 @@ use stonework_ledger::next;
 use stonework_map::{AttachmentId, Digest, Grants, ServerId};
 use stonework_seal::EntrySeal;
 use stonework_volume::{Error, Reply, Request, Role, Tuning, least_quota_parts};
-use stonework_wire::{Ask, Author, EntryHeader, EntryKind, EntryName, Named, Replica, Sectors};
+use stonework_wire::{
+    Announcement, Ask, Author, EntryHeader, EntryKind, EntryName, Finished, Named, Replica, Sectors,
+};
 
 fn rounds(read: &Call) -> u32 {
     match read.outcome() {
@@ -56,7 +58,7 @@ fn a_read_that_meets_a_write_in_flight_takes_two_rounds() {
         let [writer, reader] = story.writers();
         story.hold_for(writer, Site::Append, [5]);
         story.hold_for(reader, Site::Name, [4]);
-        let late = story.hold_for(writer, Site::Append, 1..5);
+        let late = story.hold_for(writer, Site::Append, 2..5);
         story.write(writer, 0);
         let fetches = story.hold_for(reader, Site::Fetch, 0..6);
         let read = story.read(reader, 0);
@@ -344,10 +346,8 @@ fn absurd_questions_change_nothing_in_a_shared_log() {
                 },
                 positions: (0..number().min(4)).map(|_| number() as u8).collect(),
             });
-            let (below, tags) = (
-                Some(named),
-                vec![(number() as u8, [0; 16]); number().min(7) as usize],
-            );
+            let tags = vec![(number() as u8, [0; 16]); number().min(7) as usize];
+            let (writer, serial) = (number(), number());
             asks.push((
                 Ask::Store {
                     replica,
@@ -358,23 +358,33 @@ fn absurd_questions_change_nothing_in_a_shared_log() {
             let others = [
                 Ask::Highest {
                     sectors: number()..number(),
-                    below,
                     wants_data: true,
                 },
                 Ask::Highest {
                     sectors: sectors.range(),
-                    below: None,
                     wants_data: true,
                 },
                 Ask::Fetch(named),
-                Ask::Collect(vec![(name, tags)]),
+                Ask::Announce(Announcement {
+                    writer,
+                    serial,
+                    named,
+                }),
+                Ask::Collect {
+                    tags: vec![(name, tags)],
+                    finished: Finished {
+                        writer,
+                        below: number(),
+                        except: vec![number(), number()],
+                    },
+                },
             ];
             asks.extend(others.map(|ask| (ask, Bytes::new())));
         }
-        story.world.ask_falsely(liar, asks);
+        story.world.ask_falsely(liar, &story.positions(0..6), asks);
         story.wait(2);
 
         let read = story.read(reader, 0);
-        story.must_succeed(read);
+        assert!(story.must_end(read));
     });
 }

@@ -135,7 +135,6 @@ pub fn rights_at(
 
     let highest = Ask::Highest {
         sectors: 0..8,
-        below: None,
         wants_data: true,
     };
     let reads = [

@@ -20,6 +20,7 @@ pub(super) fn tell(client: LyingClient) -> Result<Report> {
         Mode::JunkHashes => as_sharer(client, seals::junk_hashes),
         Mode::PartialCommit => as_sharer(client, unfinished::partial_commit),
         Mode::NeverCommit => as_sharer(client, unfinished::never_commit),
+        Mode::OnlyAnnounce => as_sharer(client, unfinished::only_announce),
         Mode::ForgedTags => as_sharer(client, tags::forge),
         Mode::ReplayedTags => as_sharer(client, tags::replay),
         Mode::LargestStamp => as_sharer(client, sieges::largest_stamp),

@@ -1,4 +1,4 @@
-//! Sharers that try to use something up: the timestamps, the log, or the time and memory of the servers
+//! Sharers that try to use something up: the numbers, the log, or the time and memory of the servers
 //! and the steward.
 
 use std::collections::BTreeSet;
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::Result;
 use bytes::Bytes;
 use stonework_map::{Petition, Position, SECTOR_BYTES};
-use stonework_wire::{Ask, Named, Refusal, Request, Tag};
+use stonework_wire::{Announcement, Ask, Finished, Named, Refusal, Request, Tag};
 
 use super::Sharer;
 
@@ -28,7 +28,9 @@ pub(super) fn largest_stamp(sharer: &mut Sharer) -> Result<()> {
             let mut draft = sharer.sound_draft(data)?;
             draft.time = time;
             let takers = sharer.write(&draft)?;
-            sharer.breach(&format!("an entry with the timestamp {time}"), takers);
+            sharer.breach(&format!("an entry with the number {time}"), takers);
+            let takers = sharer.repliers(&sharer.announcement(&draft, time), [])?;
+            sharer.breach(&format!("an announcement with the number {time}"), takers);
         }
     }
 
@@ -96,9 +98,16 @@ fn flood_the_log(sharer: &mut Sharer, until: Instant) -> Result<()> {
     let tags =
         Vec::from_iter((0..sharer.code().width()).map(|from| (from as Position, Tag::default())));
     let asks = [
-        Ask::Time,
+        Ask::Announce(Announcement {
+            writer: 0,
+            serial: 0,
+            named: Named { name, sectors },
+        }),
         Ask::Fetch(Named { name, sectors }),
-        Ask::Collect(vec![(name, tags); Ask::MAX_COLLECTED]),
+        Ask::Collect {
+            tags: vec![(name, tags); Ask::MAX_COLLECTED],
+            finished: Finished::default(),
+        },
     ];
     let mut batch = Vec::from(asks.map(|ask| sharer.request(sharer.body(ask), Bytes::new())));
     batch.extend(std::iter::repeat_n(longest_read(sharer), 8));
@@ -176,7 +185,6 @@ fn longest_read(sharer: &Sharer) -> Request {
     let start = sharer.block_in(SECTOR_BYTES).start / count * count;
     let ask = Ask::Highest {
         sectors: start..start + count,
-        below: None,
         wants_data: true,
     };
     sharer.request(sharer.body(ask), Bytes::new())

@@ -1,7 +1,6 @@
 //! Sends well-formed requests under a grant that does not allow them, or under none.
 
 use anyhow::Result;
-use bytes::Bytes;
 use stonework_control::{RefusalKind, VolumeSpec};
 use stonework_lab_lying_host::Spread;
 use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId, Statement};
@@ -104,6 +103,8 @@ fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
         let draft = sharer.sound_draft(data)?;
         let takers = sharer.write_falsely(&draft)?;
         sharer.breach(&format!("an entry under {under}"), takers);
+        let takers = sharer.repliers(&sharer.announcement(&draft, data.len() as u64), [])?;
+        sharer.breach(&format!("an announcement under {under}"), takers);
 
         let header = EntryHeader {
             log: sharer.host.volume().log.id,
@@ -115,7 +116,7 @@ fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
             seal: draft.seal,
             drop_through: 0,
         };
-        let takers = repliers(sharer, &append, draft.fragments)?;
+        let takers = sharer.repliers(&append, draft.fragments)?;
         sharer.breach(&format!("a holder's entry under {under}"), takers);
     }
 
@@ -144,21 +145,7 @@ fn read_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
 fn read(sharer: &mut Sharer) -> Result<Vec<ServerId>> {
     let read = sharer.body(Ask::Highest {
         sectors: sharer.block_in(SECTOR_BYTES),
-        below: None,
         wants_data: true,
     });
-    repliers(sharer, &read, std::iter::repeat(Bytes::new()))
-}
-
-/// The members of the log, outside the league, that do not refuse.
-fn repliers(
-    sharer: &mut Sharer,
-    body: &Body,
-    payloads: impl IntoIterator<Item = Bytes>,
-) -> Result<Vec<ServerId>> {
-    let members = sharer.log_members().into_iter().zip(payloads);
-    let requests = members.map(|(server, payload)| (server, body.clone(), payload));
-    let answers = sharer.ask(requests.collect())?.into_iter();
-    let replies = answers.filter(|answer| answer.result.is_ok());
-    Ok(replies.map(|answer| answer.server).collect())
+    sharer.repliers(&read, [])
 }
