@@ -42,3 +42,22 @@ The model has no restarts. The simulator's stories have.
 - A reader beside a writing guest waits for a commit with each batch of reads, and needs a manager for that ([2216](2216-a-standbys-read-waits-for-a-manager.md)). So that a quiet guest's readers need none, a holder with readers commits a second after its last write.
 - A lone sharer has shared mode's speed and its waits, and [a dead twin](2219-a-dead-twin-keeps-its-claim.md) keeps its claim there.
 - A paused second process with the holder's key, which the steward deposes for a reader, now loses the attachment to the first. It did so before if it was deposed for silence.
+
+## Measured
+
+Six servers and two gateways on one busy machine, in debug builds, old and new alternately, three times each. A guest writes 4 KiB at a time, and a reader on the other gateway reads, each with one request in flight. The figures are the runs' medians.
+
+| | before | now |
+|---|--:|--:|
+| the guest's write beside the reader | 5.5 to 6.7 ms | 0.5 to 1.3 ms |
+| the reader's 4 KiB, beside a quiet guest | 0.4 to 0.5 ms | 0.2 to 0.5 ms |
+| the reader's 4 MiB, beside a quiet guest | 16 to 21 ms | 12 to 36 ms |
+| the reader's 4 KiB, beside the writing guest | 0.4 to 0.8 ms | 247 to 256 ms |
+| the reader's 4 MiB, beside the writing guest | 17 to 28 ms | 244 to 250 ms |
+
+The guest made 40 or 41 commits in the ten seconds of those reads, and kept its log.
+
+A cluster of the old code was killed while an exclusive guest shared its log with a reader and a standby, and a lone sharer held its own. On the new code all four read their acknowledged writes, and the writers wrote.
+
+Of 1,000 random seeds with handles, 214 catch `current_ignores_entries`, 51 `current_ignores_records`, 6 `joins_begun_check`, 3 `reuses_barriers` and 1 `any_commit_passes`.
+None caught `few_current`, `current_unseated`, `current_ignores_proposals` or `names_late_barrier`, which only their stories do.

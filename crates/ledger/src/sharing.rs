@@ -113,8 +113,9 @@ pub(crate) fn begin_shared_log(next: &mut Volume, mode: Mode, plan: LogPlan, roo
     next.user = None;
     begin_generation_afresh(next);
 
-    // Others may write from now on, so a deposed holder must not repeat its writes.
-    if mode == Mode::Shared && !mutant!(keeps_last_writer) {
+    // Others may write from now on. A deposed holder's attachment has ended, so the manager refuses it anyway, but
+    // this tells it as soon as a server shows it the record.
+    if mode == Mode::Shared {
         next.last_writer = Incarnation(0);
     }
 }

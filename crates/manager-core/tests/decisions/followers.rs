@@ -2,6 +2,7 @@
 
 use stonework_control::message::AdminRequest;
 use stonework_map::{Access, Mode, Petition};
+use stonework_volume::Error;
 
 use crate::clones::check;
 use crate::pins_on_full_disks::request;
@@ -103,5 +104,22 @@ fn a_barrier_that_was_asked_of_an_idle_volume_does_not_count_against_its_next_ho
     write(&mut world, 2);
     let generation = world.record("v").generation;
     world.run(40 * SECOND);
+    assert_eq!(world.record("v").generation, generation);
+}
+
+/// Each commit takes parts, however little it stores.
+#[test]
+fn a_steady_reader_does_not_starve_the_cleaner_of_a_guest_on_full_disks() {
+    let mut world = crate::neighbours::small_world();
+    world.create_on(A, "v", 1024 * MIB);
+    assert_eq!(world.fill(A, "v", 1024, 1), Err(Error::Full));
+    world.open_reader(B, "v");
+    let generation = world.record("v").generation;
+    for turn in 0..400 {
+        let byte = turn as u8 | 1;
+        world.write(A, "v", turn * 16 * 4096, 4096, 2).unwrap();
+        write(&mut world, byte);
+        check(&mut world, B, "v", &[byte]);
+    }
     assert_eq!(world.record("v").generation, generation);
 }
