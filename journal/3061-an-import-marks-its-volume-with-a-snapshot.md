@@ -17,6 +17,8 @@ With `--overwrite` and an input that needs no undoing, the volume is emptied fir
 Only the import that holds a volume can take a mark. So no guest has written a marked volume, and a late rollback by an import that has lost the volume can undo only the work of imports. Once a later import has finished, the older mark is gone and that rollback fails.
 An import succeeds only when the servers have confirmed the mark's deletion. Otherwise a restore could bring the mark back after a guest has used the volume, and invite a rollback.
 
+**Checked** by killing 90 imports and `import-diff`s of 24 MiB with `--overwrite`, from files and pipes, at random moments. The volume was then refused 35 times, had its old data 50 times and the new 4 times, and was empty once. It never had a part of either.
+
 **Cost.** An import into an existing volume waits for one snapshot and one deletion, and needs one of the 256 pins. An import with `--create` needs no mark, since its volume has no proper name until it is whole.
 
 **Tests.** `nobody_gets_the_half_that_a_killed_import_has_left_in_an_existing_volume`, `an_import_into_an_existing_volume_is_undone_if_interrupted_and_outlasts_a_renaming`, and the script of 2821.

@@ -18,4 +18,4 @@ A frozen group without volumes is retired once a member is drained, removed or h
 
 **Cost.** While all groups are frozen, a new volume needs n servers up, to found a group. The deletions that a retired group keeps stay with its last members, and are not handed on. That takes the loss or the absence of most of its disks.
 
-**Tests.** `forked_groups::`, of which two were expected to fail, and four are new. The mutants are `places_in_frozen_groups`, `blank_disks_freeze_nothing` and `retires_for_good`. [The search of lost managers](2400-a-search-of-lost-managers.md) passed with the seeds 0 to 399.
+**Tests.** `forked_groups::`, of which two were expected to fail, and four are new. The mutants are `places_in_frozen_groups`, `blank_disks_freeze_nothing` and `retires_for_good`. [The search of lost managers](2400-a-search-of-lost-managers.md) passed with the seeds 0 to 699.

@@ -32,6 +32,25 @@ fn the_bytes_of_the_rows_are_pinned() {
     assert_eq!(&hash.to_hex()[..16], "f37e8c85d388b16c");
 }
 
+#[test]
+fn the_bytes_of_origins_and_frozen_groups_are_pinned() {
+    let mut state = State::of_new_cluster(key(1));
+    state.take_changes();
+    (state.origins).insert((VolumeId(1), PinId(2)), Default::default());
+    state.frozen_groups.insert(GroupId(3), Freeze::Frozen);
+    state.frozen_groups.insert(GroupId(4), Freeze::Retired);
+    state.blank_arrivals.insert(ServerId(5), ());
+
+    let rows: [(&[u8], &[u8]); 4] = [
+        (b"O\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0", b"\0\0"),
+        (b"F\x03\0\0\0", b"\0"),
+        (b"F\x04\0\0\0", b"\x01"),
+        (b"B\x05\0\0\0", b""),
+    ];
+    let rows = rows.map(|(key, value)| (key.to_vec(), Some(value.to_vec())));
+    assert_eq!(state.take_changes()[..4], rows);
+}
+
 /// A row in each table.
 fn state() -> State {
     let mut state = State::of_new_cluster(key(1));
