@@ -16,3 +16,4 @@ The decoder takes only the one encoding that a record has. `crates/map/tests/fir
 A clone's record has its ancestors' wrapped keys too, at 64 bytes each. It could have looked them up in their records. But a restored manager may learn a clone before its parent, and a client can check only what its own record says.
 
 **The same trap was in a request.** The manager stores a hash of each API request's bytes with its idempotency key. A new field in `Placement` would have made a `POST /volumes` that is repeated across the upgrade fail as a reused key. So `is_plain` shares a byte too.
+For the same reason a creation that makes no choice counts as done by a plain volume. At first it did not, and the CSI driver or a script that repeats its creations would have failed on every volume from before the upgrade.

@@ -35,7 +35,7 @@ pub(crate) async fn clone_volume(
                 is_plain: new.encrypted == Some(false),
             },
         };
-        make(&caller, new.name.clone(), request).await
+        make(&caller, (new.name.clone(), new.encrypted), request).await
     };
     if let Some(snapshot) = new.snapshot.clone() {
         return clone_of(caller, snapshot).await;

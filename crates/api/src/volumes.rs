@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use stonework_control::message::AdminRequest;
-use stonework_control::{Placement, Selection, VolumeSpec, VolumeView};
+use stonework_control::{Placement, Refusal, RefusalKind, Selection, VolumeSpec, VolumeView};
 use stonework_map::{BLOCK_BYTES, VolumeId};
 use utoipa::IntoParams;
 
@@ -68,23 +68,30 @@ pub(crate) async fn create_volume(
     };
     make(
         &caller,
-        new.name,
+        (new.name, new.encrypted),
         AdminRequest::PlaceVolume(spec, placement),
     )
     .await
 }
 
-/// Sends a request about the volume `name` that may be done already.
+/// Sends a request about the volume `name` that may be done already. The manager cannot tell a caller that
+/// insists on encryption from one that makes no choice.
 pub(crate) async fn make(
     caller: &Caller,
-    name: String,
+    (name, encrypted): (String, Option<bool>),
     request: AdminRequest,
 ) -> Result<(StatusCode, Json<Volume>)> {
     match caller.volume(request).await {
-        Err(error) if error.is_done_already() => Ok((
-            StatusCode::OK,
-            get_volume(caller.clone(), Path(name)).await?,
-        )),
+        Err(error) if error.is_done_already() => {
+            let found = get_volume(caller.clone(), Path(name)).await?;
+            if encrypted == Some(true) && !found.encrypted {
+                let message = format!("{} already exists, and is not encrypted", found.name);
+                return Err(Refusal::new(RefusalKind::Exists, message)
+                    .hint("choose another name, or convert it")
+                    .into());
+            }
+            Ok((StatusCode::OK, found))
+        }
         outcome => Ok((StatusCode::CREATED, Json(outcome?.into()))),
     }
 }

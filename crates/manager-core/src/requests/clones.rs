@@ -40,7 +40,7 @@ pub(crate) fn create(
         let origin = entry.record.ancestry.ancestors.last();
         let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
             && entry.limits == placement.limits
-            && entry.record.is_encrypted() != placement.is_plain
+            && volumes::is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }

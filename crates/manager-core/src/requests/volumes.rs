@@ -46,7 +46,7 @@ pub(crate) fn create(
         let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
             && (entry.record.block_bytes, entry.record.code) == (block_bytes, code)
             && entry.record.ancestry.ancestors.is_empty()
-            && entry.record.is_encrypted() != placement.is_plain
+            && is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
@@ -98,6 +98,12 @@ pub(crate) fn create(
         "created a volume"
     );
     Ok(id)
+}
+
+/// A request that makes no choice is done by a plain volume too. It may be the repeat of one that made that
+/// volume in a release without encryption.
+pub(super) fn is_as_plain_as_asked(volume: &Volume, placement: &Placement) -> bool {
+    !(placement.is_plain && volume.is_encrypted())
 }
 
 /// The id and the shares of a new volume, whose name no other has.

@@ -1,15 +1,22 @@
 //! What the servers' files show of guests' data, and how admins choose and change that.
 
 use std::fs;
+use std::net::TcpListener;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
+use stonework_client::Runtime;
+use stonework_control::message::{self, Reply, Response};
+use stonework_control::{ManagerAddress, SignedAttachment, load_key};
 use stonework_dev::{Node, Shape};
 use stonework_lab_harness::{count_in, files_under};
-use stonework_map::{BLOCK_BYTES, Cipher, Grain, Key};
+use stonework_map::{BLOCK_BYTES, Cipher, Grain, Key, SignedCredentials};
+use stonework_net::{Connection, tls};
 
-use crate::harness::{Disk, MIB, Region, Run, TestCluster, connect, eventually, export_name};
+use crate::harness::{
+    Disk, MIB, Region, Run, TIMEOUT, TestCluster, connect, eventually, export_name,
+};
 use crate::seeing::gateway_metric;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -228,6 +235,46 @@ fn a_host_with_the_servers_help_cannot_read_a_sibling_clone() {
     }
 }
 
+/// A stand-in with the manager's private key gives the true answer, but for the volume's key.
+#[test]
+fn a_client_that_gets_a_wrong_key_or_none_opens_nothing() {
+    let cluster = TestCluster::up("--servers 6 --size 1M");
+    let config = cluster.add_client("host").unwrap();
+    run(&cluster, "volume attach vol0 --node host --force");
+    let found = config.client().unwrap().find("vol0").unwrap();
+    let managers_key = load_key(&cluster.manager().key_file).unwrap();
+
+    for keys in [vec![Key::from_bytes([1; 32])], vec![]] {
+        let credentials = SignedCredentials {
+            keys,
+            ..found.credentials.signed()
+        };
+        let attachment = found.attachment.clone();
+        let answer = Reply::Attachment(Box::new(SignedAttachment {
+            attachment,
+            credentials,
+        }));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stand_in = ManagerAddress {
+            addresses: vec![listener.local_addr().unwrap().to_string()],
+            key: managers_key.public(),
+        };
+        let tls = tls::server_config(&managers_key, message::PROTOCOL);
+        let server = std::thread::spawn(move || {
+            let mut link = Connection::accept(listener.accept().unwrap().0, tls, TIMEOUT).unwrap();
+            link.receive(message::MAX_REQUEST_BYTES).unwrap();
+            link.send(&message::encode(&Response::Ok(answer))).unwrap();
+            link
+        });
+
+        let (runtime, key) = (Runtime::new().unwrap(), load_key(&config.key_file).unwrap());
+        let node = stonework_client::Node::new(&runtime, key, stand_in).unwrap();
+        let error = node.open("vol0").map(drop).unwrap_err().to_string();
+        assert!(error.contains("is missing or wrong"), "{error}");
+        server.join().unwrap();
+    }
+}
+
 #[test]
 fn the_command_and_the_api_say_what_is_encrypted_and_only_an_admin_chooses() {
     let cluster = TestCluster::up("--servers 6 --size 1M");
@@ -267,10 +314,14 @@ fn the_command_and_the_api_say_what_is_encrypted_and_only_an_admin_chooses() {
         ]
     );
 
-    // A volume that exists with the other choice is not what was asked for.
-    for words in ["t:a --no-encryption", "t:b"] {
-        (cluster.command(&format!("volume create {words} --size 1M"))).fails_with("already exists");
-    }
+    // A volume that exists with the other choice is not what was asked for. Old programs make no choice.
+    (cluster.command("volume create t:a --size 1M --no-encryption")).fails_with("already exists");
+    let insisting = json!({ "name": "t:b", "size_bytes": MIB, "encrypted": true });
+    tenant.send("POST /volumes", insisting).fails(409, "exists");
+    assert_eq!(
+        tenant.send("POST /volumes", new("t:b")).is(200)["encrypted"],
+        false
+    );
 }
 
 #[test]
