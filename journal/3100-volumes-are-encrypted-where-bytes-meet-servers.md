@@ -37,7 +37,7 @@ So blocks take less than half the time. Segments are encrypted on the threads th
 - **"An index pointer names its volume."** `SegmentId` has a `volume`, and the first flattening chose its key by that. But a decoded pointer always has the reader's id, and only the catalog's line has the owner's. Flattened clones read as noise, and four existing tests of clones failed at once. Reads had been right, since they go by the line.
 - **"Differences need no key."** A difference compares the bytes of two copies to tell a move from a write. A flattening changes the key, so every flattened block would have counted as written. It now compares plain text (mutant `compares_ciphertext`).
 - **"Only tests that look for guests' bytes will notice."** The lab's lying clients wrote plain values, which readers decrypted to noise that the checker rightly refused. They now encrypt what they mean readers to see.
-  Two expected failures also passed, since they rested on which of two entries has the higher hash.
+  Two expected failures also passed, since they rested on which of two entries has the higher hash. Two scripts that do look for guests' bytes now use plain volumes.
 
 ## Not done
 

@@ -24,7 +24,8 @@ def damaged(c, index):
 def play():
     with Site() as c:
         data = pattern("v", 4 * M)
-        assert not Nbd(c.volume("v", "4M")).write(0, data)
+        # The volume is plain, so that its blocks can be told from parity and from the index.
+        assert not Nbd(c.volume("v", "4M", "--no-encryption")).write(0, data)
         c.sh("volume", "detach", "v")
         c.wait_ok()
         assert c.ask("scrub")["damaged"] == 0
