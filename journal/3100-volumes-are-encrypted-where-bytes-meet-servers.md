@@ -32,6 +32,15 @@ They are the best of 20 trials of `cargo run --example cipher_cost`, on a busy A
 
 So blocks take less than half the time. Segments are encrypted on the threads that seal them. Entries and reads take their worker's time.
 
+A whole gateway took these CPU-seconds for each GB of fio's stream of 1 MiB requests. It was the test build, on the same busy machine, with three runs of each in turn.
+
+| | plain | encrypted |
+|---|--:|--:|
+| reads | 0.89, 1.01, 0.96 | 1.05, 1.04, 0.99 |
+| writes | 2.17, 2.14, 2.08 | 2.22, 2.76, 2.03 |
+
+A read's 0.07 more is about what the cipher alone takes, and it all falls on the worker. So a stream that one worker limits should lose about 7%, until decryption leaves that thread. The writes' difference is within the noise.
+
 ## Wrong guesses
 
 - **"An index pointer names its volume."** `SegmentId` has a `volume`, and the first flattening chose its key by that. But a decoded pointer always has the reader's id, and only the catalog's line has the owner's. Flattened clones read as noise, and four existing tests of clones failed at once. Reads had been right, since they go by the line.
