@@ -72,6 +72,50 @@ fn a_client_that_hangs_up_is_shut_out_unless_it_has_read_its_reply_or_said_goodb
     }
 }
 
+/// The kernel tells only once that a client has left bytes unread, even to a peek.
+#[test]
+fn an_unread_reply_shuts_a_client_out_though_its_session_was_too_full_to_read_on() {
+    let gateway = gateway(Path::Direct);
+    let mut guest = with_answered_write(gateway.connect());
+    Account::new(gateway.budget.clone()).adjust(0, 48 << 20);
+    let _part = guest.request(CMD_READ, 0, 8192, &[]);
+    close(&mut guest);
+    play_to_its_end(&mut guest);
+    assert!(is_shut_out(&gateway));
+}
+
+#[test]
+fn a_reply_that_waits_behind_a_read_in_parts_is_in_doubt_until_it_has_been_read() {
+    for ends_read in [false, true] {
+        let gateway = gateway(Path::Direct);
+        let mut guest = gateway.connect();
+        let write = guest.write(0);
+        assert!(store(&write));
+        Account::new(gateway.budget.clone()).adjust(0, 16 << 20);
+
+        // The client takes all that it is sent, and the session starts the next part.
+        let answer = |guest: &mut Guest, part: Vec<Started>| {
+            let zeros = vec![0; part[0].request.bytes().count()];
+            let data = Data([zeros.into()].into_iter().collect());
+            let mut next = guest.finish(part, Ok(Reply::Read { data, rounds: 1 }));
+            while guest.has_output() {
+                next.extend(guest.turn());
+            }
+            next
+        };
+        let mut part = guest.request(CMD_READ, 0, 2 << 20, &[]);
+        part = answer(&mut guest, part);
+        assert!(!part.is_empty());
+        guest.finish(write, Ok(Reply::Done));
+        while ends_read && !part.is_empty() {
+            part = answer(&mut guest, part);
+        }
+
+        drop(guest);
+        assert_eq!(is_shut_out(&gateway), !ends_read);
+    }
+}
+
 #[test]
 fn a_crash_shuts_out_only_a_client_that_had_a_write_in_doubt() {
     for steps in 0..4 {
