@@ -50,26 +50,34 @@ impl Unfinished {
             "an import takes a snapshot, and {name} has {}, which is the most\nhint: delete some first",
             Pin::MAX
         );
-        if old_data == OldData::Destroyed {
-            // This is one entry of the log, so no part of the old data is left if the import is killed.
-            monitor.watch(volume.clone(), None, |volume, _| {
-                Ok(volume.trim(0, volume.size_bytes())?)
-            })?;
-        }
-
-        admin.keep_to(view);
-        let mut unfinished = Self {
-            admin,
-            volume: view.id,
-            mark: SnapshotName::of_unfinished_import(name, attachment.node()),
-            old_data,
+        // This is one entry of the log, so no part of the old data is left if the import is killed.
+        let empty = |volume: &Volume, _: &_| Ok(volume.trim(0, volume.size_bytes())?);
+        let emptied = match old_data {
+            OldData::Kept => Ok(()),
+            OldData::Destroyed => monitor.watch(volume.clone(), None, empty).map(drop),
         };
-        let snapshot = unfinished.admin.create_snapshot(&unfinished.mark)?;
-        if let Err(error) = monitor.await_snapshot(&mut unfinished.admin, &snapshot) {
-            let _ = unfinished.admin.delete_snapshot(&unfinished.mark, true);
-            return Err(error);
+
+        // A trim that was interrupted may yet take effect, so the mark is asked for all the same.
+        admin.keep_to(view);
+        let mark = SnapshotName::of_unfinished_import(name, attachment.node());
+        let snapshot = admin.create_snapshot(&mark);
+        let marked = emptied.and_then(|()| monitor.await_snapshot(&mut admin, &snapshot?));
+        match (marked, old_data) {
+            (Ok(()), _) => Ok(Self {
+                admin,
+                volume: view.id,
+                mark,
+                old_data,
+            }),
+            (Err(error), OldData::Kept) => {
+                let _ = admin.delete_snapshot(&mark, true);
+                Err(error)
+            }
+            (Err(error), OldData::Destroyed) => Err(error.context(format!(
+                "{name} may have been emptied, and has nothing of the import\n\
+                 hint: import it again, with --overwrite"
+            ))),
         }
-        Ok(unfinished)
     }
 
     /// Call it once all is written. It also deletes the marks of the imports that came before, whose work

@@ -446,6 +446,29 @@ fn an_import_into_an_existing_volume_is_undone_if_interrupted_and_outlasts_a_ren
 }
 
 #[test]
+fn an_import_that_is_interrupted_just_after_it_has_emptied_its_volume_leaves_that_marked() {
+    let cluster = TestCluster::up("--servers 6");
+    let (mut admin, data) = (cluster.admin().unwrap(), random(4 * MIB));
+    fs::write(cluster.path("in"), &data).unwrap();
+    shell(&cluster, "volume import v in --create --raw").succeeds();
+
+    let mut import = start(&cluster, "volume import v - --raw --overwrite");
+    let mut input = import.stdin.take().unwrap();
+    let feeder = std::thread::spawn(move || (input.write_all(&data[..3 * MIB as usize]), input));
+    // Without a pause, so that the import is still waiting for its mark.
+    while admin.list_snapshots("v").unwrap().is_empty() {
+        assert!(import.try_wait().unwrap().is_none());
+    }
+    assert!(interrupt(import).contains("again, with --overwrite"));
+    drop(feeder.join());
+
+    shell(&cluster, "volume attach v").fails_with("has not finished");
+    let again = "volume import v in --overwrite --raw; volume export v - | cmp - in";
+    shell(&cluster, again).succeeds();
+    assert_eq!(admin.list_snapshots("v").unwrap(), []);
+}
+
+#[test]
 fn a_copy_that_stands_still_says_what_it_waits_for() {
     let cluster = TestCluster::up("--servers 6");
     let feed = "head -c 2M /dev/urandom
