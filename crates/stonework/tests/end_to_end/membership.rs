@@ -314,12 +314,13 @@ fn drained_servers_show_the_way_while_the_manager_is_down() {
             .command(&format!("server drain server-{index} --no-wait"))
             .succeeds();
     }
-    cluster.wait_ok();
-    assert!(
+    // A log on a server that is being drained is healthy, and its holder may leave it after the last move.
+    eventually("they are drained", || {
         servers(&cluster)[..6]
             .iter()
             .all(|server| server.state == ServerState::Drained)
-    );
+    });
+    cluster.wait_ok();
 
     // What they forward must outlive a restart.
     for name in (0..6)
