@@ -23,7 +23,7 @@ def flood_address(index):
 
 resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
 
-with Cluster(tcp=is_tcp, gateway_toml=f"workers = 1\nmemory_bytes = {512 * M}", direct=True) as c:
+with Cluster(tcp=is_tcp, gateway_toml=f"workers = 1\nmemory_bytes = {512 * M}") as c:
     uri, other = c.volume("guest", "16M"), c.volume("other", "16M")
     guest, flood = Nbd(uri, opens=False), []
     for index in range(640):

@@ -18,7 +18,7 @@ def has_reply(connection, seconds):
     return bool(select.select([connection.s], [], [], seconds)[0])
 
 
-with Cluster(capacity=[64 * M] * 6, gateways=2, gateway_toml="wait_for_room_seconds = 0", tcp=True, direct=True) as c:
+with Cluster(capacity=[64 * M] * 6, gateways=2, gateway_toml="wait_for_room_seconds = 0", tcp=True) as c:
     c.kill("g1")
     c.edit("g1", lambda text: text.replace("wait_for_room_seconds = 0", "wait_for_room_seconds = 3600"))
     c.start("g1")

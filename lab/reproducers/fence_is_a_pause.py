@@ -31,7 +31,7 @@ def have_steward_fence(c, name, servers):
     assert c.log("manager").count("the steward deposes a holder") > fences
 
 
-with Cluster(gateways=3, tcp=True, direct=True) as c:
+with Cluster(gateways=3, tcp=True) as c:
     uri = c.volume("guest", "16M")
     # The reader waits for the holder only if the log has a write.
     assert Nbd(uri).write(0, bytes(8192)) == 0

@@ -17,7 +17,7 @@ DISCONNECT = 2
 IS_TLS = "tls" in sys.argv
 WRITES, DATA = (1800 if IS_TLS else 1100, b"B" * 4) if "many" in sys.argv else (1, b"B" * 4096)
 
-with tempfile.TemporaryDirectory() as keys, Cluster(tcp=True, direct=True, gateway_toml=optional_tls(keys) if IS_TLS else "") as c:
+with tempfile.TemporaryDirectory() as keys, Cluster(tcp=True, gateway_toml=optional_tls(keys) if IS_TLS else "") as c:
     uri = c.volume("guest", "16M").replace("nbds:", "nbd:")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
 

@@ -15,7 +15,7 @@ def write(letter):
     return Nbd.head(WRITE, 0, 4096) + letter * 4096
 
 
-with Cluster(tcp="tcp" in sys.argv, gateway_toml="workers = 2", direct=True) as c:
+with Cluster(tcp="tcp" in sys.argv, gateway_toml="workers = 2") as c:
     uri = c.volume("guest", "16M")
     connections, began_at = [Nbd(uri) for _ in range(4)], time.time()
     for turn, connection in enumerate(connections * 25):

@@ -26,7 +26,7 @@ def has_its_replies(connection, unread):
         return False
 
 
-with Cluster(tcp=True, direct=True) as c:
+with Cluster(tcp=True) as c:
     uri, data = c.volume("guest", "1G"), os.urandom(M)
     assert Nbd(uri).write(0, data) == 0
     # If the cut catches a packet on its way, TCP may send that again only two minutes after the cut.

@@ -73,7 +73,7 @@ def fill_the_disks(uri):
 with tempfile.TemporaryDirectory() as keys:
     toml = f"memory_bytes = {512 * M}\nwait_for_room_seconds = 1\n{optional_tls(keys)}"
 
-    with Cluster(gateway_toml=toml, tcp=True, capacity=[64 * M] * 6, direct=True) as c:
+    with Cluster(gateway_toml=toml, tcp=True, capacity=[64 * M] * 6) as c:
         create = lambda name, size, *options: c.volume(name, size, *options).replace("nbds:", "nbd:")
         hogs = [Nbd(create(f"hog{index}", "32M")) for index in range(8)]
         for hog in hogs:

@@ -20,7 +20,7 @@ def read(uri: str) -> bytes | None:
     return None
 
 
-with Cluster(gateways=2, tcp=True, direct=True) as cluster:
+with Cluster(gateways=2, tcp=True) as cluster:
     uri = cluster.volume("guest", "16M")
     cluster.pause("s3")
     servers = ["s3", *cluster.restart_without_quorum("g0")]

@@ -59,7 +59,7 @@ def play(uri, is_live):
     return before_answer, second.get(1)
 
 
-with Cluster(tcp=True, direct=True) as c:
+with Cluster(tcp=True) as c:
     uri = c.volume("guest", "16M")
     (departed, _), (live, found) = play(uri, is_live=False), play(uri, is_live=True)
     say(f"the records have {len(departed)} and {len(live)} bytes, and the live client reads {found}")

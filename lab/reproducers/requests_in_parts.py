@@ -37,7 +37,7 @@ def stop_amid_a_write(uri, guest, other):
         assert other.write(0, b"N" * 4096) == 0
 
 
-with Cluster(gateway_toml=f"memory_bytes = {LIMIT * M}", tcp=True, direct=True) as c:
+with Cluster(gateway_toml=f"memory_bytes = {LIMIT * M}", tcp=True) as c:
     hogs = []
     for index in range(HOGS):
         hogs.append(Nbd(c.volume(f"hog{index}", "32M")))

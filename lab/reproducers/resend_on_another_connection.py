@@ -49,7 +49,7 @@ def is_replaced(c, uri, at):
     return other.read(at, 4) != b"NNNN"
 
 
-with Cluster(tcp=mode == "late", gateway_toml="workers = 2", direct="direct" in sys.argv) as c:
+with Cluster(tcp=mode == "late", gateway_toml="workers = 2") as c:
     uri = c.volume("guest", "16M")
     tries = range(0, 5 * 4096, 4096) if mode == "late" else [0]
     verdict(any(is_replaced(c, uri, at) for at in tries), "a write on a closed connection replaced a later, acknowledged one")

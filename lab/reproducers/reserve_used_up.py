@@ -171,7 +171,7 @@ def is_served(uri):
 
 memory_mib = {"growth": 640, "owed": 640, "volumes": 544}.get(mode, 512)
 is_tcp = mode in ["dead", "unproven", "buffered"]
-with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=is_tcp, direct=True) as c:
+with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=is_tcp) as c:
     bystander = c.volume("bystander", "16M", "--block-size", "64K")
     assert is_served(bystander)
     hogs = {

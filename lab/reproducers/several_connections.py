@@ -17,7 +17,7 @@ def come_and_go(uri, is_done):
         visitor.s.close()
 
 
-with Cluster(tcp="tcp" in sys.argv, direct=True) as c:
+with Cluster(tcp="tcp" in sys.argv) as c:
     uri, image, is_done = c.volume("guest", "64M"), f"{c.d}/image", threading.Event()
     visitors = threading.Thread(target=come_and_go, args=(uri, is_done), daemon=True)
     visitors.start()

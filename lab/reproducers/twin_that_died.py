@@ -20,7 +20,7 @@ def is_served(uri: str) -> bool:
     return True
 
 
-with Cluster(gateways=2, tcp=True, direct=True, capacity=[256 * M] * 6) as c:
+with Cluster(gateways=2, tcp=True, capacity=[256 * M] * 6) as c:
     c.kill("manager")
     c.edit("manager", lambda text: "holder_grace_seconds = 10\n" + text)
     c.start("manager")

@@ -23,7 +23,7 @@ SIZE, SURVIVORS = 2 * M, b"Y" * 4096
 
 
 def case() -> str | None:
-    with Cluster(gateways=2, capacity=[100 * M] * 6, tcp=True, direct=True) as c:
+    with Cluster(gateways=2, capacity=[100 * M] * 6, tcp=True) as c:
         port = c.port + 3
         c.sh("volume", "create", "v", "--size", "16M")
         uri, others_uri = (c.attach("v", g, "--mode", "shared") for g in (0, 1))
@@ -45,6 +45,7 @@ def case() -> str | None:
         c.kill("qemu")
         time.sleep(20 if IS_CONTROL else 8)
         c.start("manager")
+        c.wait(lambda: "health" in c.sh("status", "--json", check=False))
         fence(c)
 
         places = range(0, SIZE, SIZE // 8)

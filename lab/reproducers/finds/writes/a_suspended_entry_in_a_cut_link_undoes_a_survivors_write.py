@@ -28,7 +28,7 @@ PLACES, SURVIVORS = range(M, 13 * M, M), b"Y" * LENGTH
 
 
 def case() -> str | None:
-    with Cluster(gateways=2, capacity=[100 * M] * 6, tcp=not IS_UNIX, direct=not IS_UNIX) as c:
+    with Cluster(gateways=2, capacity=[100 * M] * 6, tcp=not IS_UNIX) as c:
         port, popen = c.port + 3, subprocess.Popen
         run("nft add table ip t")
         run("nft add chain ip t mark_g0 { type filter hook output priority 0 ; }")
