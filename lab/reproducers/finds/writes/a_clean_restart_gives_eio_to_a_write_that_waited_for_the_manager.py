@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The manager is down, and a sharer's write waits for it, having changed nothing. The gateway is restarted
-cleanly, and the manager comes back. The guest, a real QEMU on a Unix socket, must get no error, though it may be shut out (P22, P30, P43).
+cleanly, and the manager comes back. The guest, a real QEMU on a Unix socket, must get no error, and must not be shut out (P22, P30, P43).
 
 The disks have room, and the settings are the defaults. With `control`, the gateway is not restarted.
 """
@@ -33,7 +33,9 @@ def case() -> str | None:
         if not IS_CONTROL:
             restart_cleanly(c, "g0")
         c.start("manager")
-        if any(guest.carry_on_unless_shut_out(c)):
+        if not (outcomes := guest.carry_on_unless_shut_out(c)):
+            return "a clean restart has shut out a guest whose write had changed nothing"
+        if any(outcomes):
             assert other.read(place, SIZE) == bytes(SIZE)
             return "a write that had changed nothing got EIO after a clean restart"
 
