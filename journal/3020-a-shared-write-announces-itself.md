@@ -36,9 +36,9 @@ A model of one block played random schedules with a lying member, a lying client
 - **A number far ahead.** A lying member can repeat a number that only a member with a fast clock has taken. The k-th highest is unsafe, as above. But any q answers will do, so the writer waits for the rest, and takes the lowest q.
 - **A restarted member reads no rows.** It serves only the closer, so floors are no longer stored, and the refusal `Collected` is gone: a reader concludes nothing from a denial.
 - **Entries are still enclosed in the answer to a read,** since that is what makes it one round. They no longer prove anything.
-- **A reader waits for 16 of its own round trips** as well as a second before it has the log closed. Among thousands of writers a round takes a third of a second.
+- **A reader asks eight times** as well as waiting a second before it has the log closed. Among thousands of writers a round takes a third of a second.
 
-The simulator's judge takes each sector by itself, and so had never seen 2702 or 2840. `play_one_block` now searches for one order of a whole block, on the real code, with lost messages. 69,000 seeds of it found no violation.
+The simulator's judge takes each sector by itself, and so had never seen 2702 or 2840. `play_one_block` now searches for one order of a whole block, on the real code, with lost messages. 84,000 seeds of it found no violation.
 
 ## What it costs
 
@@ -53,6 +53,16 @@ It is that of all processes, less that of a run of one second.
 
 Our guess had been that the extra rounds would be the cost. It was the tags. Each client has its own connections, so a member pays for each packet. Tags went out 10 ms after the fifth acknowledgement, in packets of their own, and often again after the sixth.
 They now wait for a round trip, and then leave with the client's next request. The old protocol would probably have gained from that too.
+
+With 5,000 clients, the old and the new code ran side by side on the same twelve cores, for 40 to 45 s, once for each row. The generations count the closes, two to each, and setting up takes 7 to 11.
+
+| a reader has the log closed after a second and | calls a second: old; new | generations: old; new |
+|---|--:|--:|
+| 16 times its shortest round trip | 4,628; 2,630 | 11; 29 |
+| eight questions | 3,674; 4,504 | 11; 11 |
+
+The first rule looked equal to the second, and held with 1,000 clients. But some of 5,000 readers always have one quick round trip and then a slow one. The second row does not show a gain, since the runs did not overlap fully: both took 2.2 ms of CPU for each call, with the set-up.
+In it, 96.8% of the reads took at most three rounds.
 
 The model had predicted five rounds for a contended read. It asks again at once. A reader that first pauses for a round trip mostly finds the entry stored. With 32 clients on one block, 81% of the reads took at most two rounds, and 98.9% at most three.
 So `hot` now demands three rounds where it demanded [two](2467-reads-of-hot-blocks-take-three-rounds.md).

@@ -41,10 +41,10 @@ const LAST_PATIENCE: Duration = Duration::from_secs(2);
 const MIN_PAUSE: Duration = Duration::from_micros(100);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
-/// How long a reader waits before it has the log closed. Busy members slow the writers too, so it also waits for so
-/// many of its own round trips.
+/// How long a reader waits before it has the log closed. Busy members slow the writers too, so it also asks so
+/// many times.
 const MAX_DOUBT: Duration = Duration::from_secs(1);
-const MIN_DOUBTED_ROUNDS: u32 = 16;
+const MIN_DOUBTED_QUESTIONS: u32 = 8;
 
 /// The writer may only be slow, and would announce its entry again in every log. So that time doubles with each log
 /// in a row that is closed for a doubt, until it is longer than a log lasts.
@@ -125,7 +125,8 @@ struct Read<'a> {
 impl Read<'_> {
     async fn run(mut self) -> Reading {
         let context = self.log.0.session.context();
-        let (mut waits_since, mut round_trip, mut pause) = (None, Duration::MAX, Duration::ZERO);
+        let (mut waits_since, mut questions, mut pause) = (None, 0, Duration::ZERO);
+        let mut round_trip = Duration::MAX;
         loop {
             // A read may wait for ever, so it holds no room between its questions.
             let mut room = self.log.0.reads.take(self.room_bytes).await;
@@ -147,7 +148,10 @@ impl Read<'_> {
 
             round_trip = round_trip.min(took);
             let waited = context.now() - *waits_since.get_or_insert(context.now());
-            self.log.note_wait(waited, round_trip);
+            questions += 1;
+            if questions >= MIN_DOUBTED_QUESTIONS {
+                self.log.note_wait(waited);
+            }
             if mutant!(reader_gives_up) && waited > 4 * MAX_DOUBT {
                 self.unsettled
                     .iter_mut()
@@ -397,9 +401,9 @@ impl Stretch {
 }
 
 impl SharedLog {
-    fn note_wait(&self, waited: Duration, round_trip: Duration) {
+    fn note_wait(&self, waited: Duration) {
         let doublings = self.0.doubted_logs.get().min(MAX_DOUBLINGS);
-        if waited >= (MAX_DOUBT * (1 << doublings)).max(round_trip * MIN_DOUBTED_ROUNDS) {
+        if waited >= MAX_DOUBT * (1 << doublings) {
             self.0.is_doubted.set(true);
             self.ask_for_close();
         }
