@@ -162,7 +162,7 @@ impl Story {
 
     /// The members of the volume's first group.
     fn members(&mut self) -> Result<Vec<String>> {
-        // A reader of our own would put the volume into shared mode, so the gateway's key asks.
+        // A reader of our own would make the holder commit sooner, so the gateway's key asks.
         let gateway = NodeConfig {
             key_file: self.cluster.gateways()[0].key_file.clone(),
             manager: self.cluster.manager_address()?,

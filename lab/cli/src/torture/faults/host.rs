@@ -75,7 +75,7 @@ fn cut_from_most_servers(nemesis: &mut Nemesis, gateway: String) -> Result<Undo>
     Ok(heal)
 }
 
-/// Has a reader beside a holder for a while, which takes the volume to shared mode and back.
+/// Has a reader beside a holder for a while, which follows its commits.
 fn visit_by_a_reader(nemesis: &mut Nemesis) -> Result<Undo> {
     let Nemesis {
         clients,

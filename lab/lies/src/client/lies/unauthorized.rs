@@ -62,7 +62,6 @@ pub(super) fn other_volume(sharer: &mut Sharer) -> Result<()> {
         found => found?,
     };
 
-    // Only a volume with a second attachment has grants.
     let (target, mut grant) = (sharer.target, None);
     for node in [&sharer.plan.mode.bystander(), &sharer.name] {
         let mut manager = target.add_client(node)?.client()?;
