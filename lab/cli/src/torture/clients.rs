@@ -47,6 +47,8 @@ const CALM_PAGES: u32 = 64;
 pub(crate) const VOLUME_BYTES: u64 = 32 << 20;
 /// This much of each volume is filled at the start, and the rest begins unwritten.
 const FILLED_BYTES: u64 = 22 << 20;
+/// The load leaves the end of each volume alone.
+const QUIET_BYTES: u32 = 64 << 10;
 const READ_ALL: Plan = Plan::Sweep {
     command: Command::Read,
     span_bytes: VOLUME_BYTES,
@@ -194,7 +196,7 @@ impl Clients {
             seed: seeds.next().unwrap_or(0),
             rate,
             depth,
-            span_bytes: VOLUME_BYTES,
+            span_bytes: VOLUME_BYTES - u64::from(QUIET_BYTES),
         };
         let mut sessions = Vec::new();
         // In the hot spot the next write hides a lost one, so some writes are spread.
@@ -297,12 +299,12 @@ impl Clients {
         self.call_at_each_gateway(nodes, CALM, &[read, write])
     }
 
-    /// Reads the busiest blocks of [`SHARED`], on connections where no write is waiting.
-    pub(crate) fn read_hot_spot(&mut self, nodes: &Nodes) -> Result<()> {
+    /// Reads the blocks of [`SHARED`] that no load writes, on connections where no write is waiting.
+    pub(crate) fn read_quiet_blocks(&mut self, nodes: &Nodes) -> Result<()> {
         let read = Request {
             command: Command::Read,
-            offset: HOT_SPOT_BYTES - u64::from(8 * PAGE_BYTES),
-            length: 16 * PAGE_BYTES,
+            offset: VOLUME_BYTES - u64::from(QUIET_BYTES),
+            length: QUIET_BYTES,
         };
         self.call_at_each_gateway(nodes, SHARED, &[read])
     }

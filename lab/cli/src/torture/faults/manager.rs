@@ -8,7 +8,8 @@
 //! was told to leave its log is excused only if its host too says that a change has begun.
 //!
 //! The second is excused only for the writes of the busy shared volume, which fill its log several
-//! times a second. Reads of that volume must end, and so must a few writes to the calm one.
+//! times a second. A read waits for the unfinished writes of its blocks. So reads of that volume's
+//! other blocks must end, and so must a few writes and reads of the calm one.
 
 use anyhow::{Context, Result};
 use stonework_map::LogId;
@@ -53,7 +54,7 @@ fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Un
         let has_worked = match volume {
             _ if after.id.is_none() => Ok(false),
             SHARED | CALM if !is_same => Ok(false),
-            SHARED => clients.read_hot_spot(nodes).map(|()| true),
+            SHARED => clients.read_quiet_blocks(nodes).map(|()| true),
             CALM => clients.use_calm_volume(nodes).map(|()| true),
             _ => clients.wait_progress_unless(
                 nodes,
