@@ -83,6 +83,8 @@ pub(crate) struct Sharers {
 struct Table {
     doubts: Doubts,
     file: DoubtFile,
+    /// The open connections whose notes the file is sure to have.
+    noted: BTreeSet<Slot>,
     peers: BTreeMap<Slot, Peer>,
 }
 
@@ -98,6 +100,7 @@ impl Sharers {
         let table = Mutex::new(Table {
             doubts,
             file,
+            noted: BTreeSet::new(),
             peers,
         });
         Ok(Arc::new(Self { volume, table }))
@@ -176,17 +179,22 @@ impl Sharer {
 
     /// Tells the rule of an event, and keeps the file true. Returns `None` if that has failed.
     pub fn tell<T>(&self, event: impl FnOnce(&mut Doubts, Slot) -> T) -> Option<T> {
-        let Table { doubts, file, .. } = &mut *self.sharers.table();
-        let had_note = doubts.note(self.slot).is_some();
+        let Table {
+            doubts,
+            file,
+            noted,
+            ..
+        } = &mut *self.sharers.table();
         let outcome = event(doubts, self.slot);
         let note = doubts.note(self.slot);
-        if note.is_some() != had_note
-            && let Err(error) = file.write(self.slot, note)
-        {
-            tracing::error!(%error, "cannot write to `state_dir`");
-            // The next write would otherwise count on this note.
-            doubts.wind_down(self.slot);
-            return None;
+        if note.is_some() != noted.contains(&self.slot) {
+            noted.remove(&self.slot);
+            if let Err(error) = file.write(self.slot, note) {
+                tracing::error!(%error, "cannot write to `state_dir`");
+                doubts.wind_down(self.slot);
+                return None;
+            }
+            noted.extend(note.map(|_| self.slot));
         }
         Some(outcome)
     }
@@ -231,6 +239,7 @@ impl Drop for Sharer {
         let mut table = self.sharers.table();
         table.doubts.close(self.slot);
         table.peers.remove(&self.slot);
+        table.noted.remove(&self.slot);
         if let Some(client) = table.doubts.note(self.slot) {
             log_shut_out(&self.sharers.volume, client);
         }

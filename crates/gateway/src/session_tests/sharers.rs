@@ -1,5 +1,9 @@
 //! What real sockets tell of a sharer, and when it is shut out for that.
 
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
 use super::*;
 
 const WAYS: [fn(&Gateway) -> Guest; 2] = [Gateway::connect, |it| it.connect_by_tcp(1 << 16)];
@@ -134,6 +138,20 @@ fn a_crash_shuts_out_only_a_client_that_had_a_write_in_doubt() {
         let successor = gateway_on(Path::Direct, copy.path());
         assert_eq!(is_shut_out(&successor), matches!(steps, 1 | 2));
     }
+}
+
+/// A large write asks once for each of its entries, whatever the others were told.
+#[test]
+fn no_entry_of_a_write_is_stored_while_its_note_cannot_be_written() {
+    let file = memfd_create("doubts", MemfdFlags::ALLOW_SEALING | MemfdFlags::CLOEXEC).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("v.doubts");
+    std::os::unix::fs::symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), &path).unwrap();
+    let mut guest = gateway_on(Path::Direct, &path).connect();
+    let write = guest.write(0);
+
+    fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
+    assert_eq!([store(&write), store(&write)], [false; 2]);
 }
 
 /// Over TCP, the client's hang-up waits behind data that the gateway has not read.

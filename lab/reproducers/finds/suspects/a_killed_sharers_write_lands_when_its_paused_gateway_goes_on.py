@@ -35,6 +35,8 @@ def case():
             c.resume("g0")
         time.sleep(5)
 
+        # A's number is below B's, since it is from an earlier time. But a read has the log closed, and A would then take another.
+        assert all(b.read(0, 4096) == OLD for _, b in pairs[::2])
         for _, b in pairs:
             assert not b.write(0, SURVIVORS) and b.read(0, 4096) == SURVIVORS
         say("5 s after A's death, B has written the block and read it back")
