@@ -106,6 +106,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     if played.is_err() {
         save_status(&nemesis.nodes);
     }
+    for gateway in GATEWAYS {
+        let log = std::fs::read(&nemesis.nodes.node(gateway)?.log)?;
+        (nemesis.outages).read_log(gateway, &String::from_utf8_lossy(&log));
+    }
     let judged = check_run(&nemesis, arguments.porcupine);
     let testbed = &mut nemesis.nodes.testbed;
     testbed.conclude([played].into_iter().chain(judged))?;

@@ -4,20 +4,29 @@
 //! excused a broken connection only while its own gateway is killed or fenced, and an error only
 //! while its gateway is fenced. The same events limit how late an unacknowledged write on an
 //! exclusive volume may take effect.
+//!
+//! A gateway also hangs up on its sharers if it cannot learn the outcome of a write, which takes two
+//! closes and a smaller overwrite. It logs that, and only the connections of that moment are excused.
 
 use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
+use stonework_lab_history::clock::monotonic_ns;
 use stonework_lab_history::{Action, NEVER, Record};
 
 use crate::torture::clients::{ROAMING, SHARED};
 use crate::torture::load::{Incident, IncidentKind};
+
+/// How far the time of a line in a log may be from that of the hang-up which follows it.
+const LOG_SLACK_NS: u64 = 500_000_000;
 
 /// The times at which gateways were killed or fenced.
 #[derive(Default)]
 pub(crate) struct Outages {
     deaths: Vec<Death>,
     takeovers: Vec<Takeover>,
+    /// The gateways that have logged a write to [`SHARED`] of unknown outcome, and when.
+    unknown_outcomes: Vec<(&'static str, u64)>,
 }
 
 struct Death {
@@ -42,6 +51,18 @@ impl Outages {
             signalled_ns,
             gone_ns,
         });
+    }
+
+    /// Takes the writes of unknown outcome from a gateway's whole log.
+    pub(crate) fn read_log(&mut self, gateway: &'static str, log: &str) {
+        let text = format!("the outcome of a write to {SHARED} is unknown");
+        for line in log.lines().filter(|line| line.contains(&text)) {
+            let time = humantime::parse_rfc3339(line.split(' ').next().unwrap_or_default());
+            if let Some(age) = time.ok().and_then(|it| it.elapsed().ok()) {
+                let at_ns = monotonic_ns() - age.as_nanos() as u64;
+                self.unknown_outcomes.push((gateway, at_ns));
+            }
+        }
     }
 
     pub(crate) fn taken_over(&mut self, gateway: &'static str, began_ns: u64, ended_ns: u64) {
@@ -165,9 +186,14 @@ impl<'a> OutageChecker<'a> {
             let fenced = self
                 .takeovers_of(incident.client)
                 .any(|(it, _)| overlaps(it.began_ns, it.return_ended_ns));
+            let (host, volume) = &self.locations[&incident.client];
+            let was_shut_out = (self.outages.unknown_outcomes.iter()).any(|&(gateway, at_ns)| {
+                (host == gateway && volume == SHARED)
+                    && overlaps(at_ns - LOG_SLACK_NS, at_ns + LOG_SLACK_NS)
+            });
             match incident.kind {
                 IncidentKind::Served => false,
-                IncidentKind::Dropped(_) => !died && !fenced,
+                IncidentKind::Dropped(_) => !died && !fenced && !was_shut_out,
                 IncidentKind::Failed(_) => !fenced,
             }
         });

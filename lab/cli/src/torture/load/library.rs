@@ -1,6 +1,7 @@
 //! A recorded client that calls through the client library, one call at a time.
 //!
-//! The library retries by itself, so any error ends the client and is reported as an incident.
+//! The library retries by itself, so an error ends the client and is reported as an incident. The one exception is a
+//! sharer's write of several sectors, whose outcome the library may be unable to learn.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -47,7 +48,11 @@ pub(super) fn run(
                 Err(still) => pending = still,
             }
         };
-        if !caller.library_ended(call, result)? {
+        let may_be_in_doubt =
+            request.command != Command::Read && request.length as usize > SECTOR_BYTES;
+        if may_be_in_doubt && result == Err(Error::InDoubt) {
+            caller.gave_up(call);
+        } else if !caller.library_ended(call, result)? {
             break;
         }
         state.served_through_ns.store(call.invoked_ns, Relaxed);
