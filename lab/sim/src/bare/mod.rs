@@ -40,6 +40,7 @@ const KINDS: &[fn(&mut Run)] = &[
     segments::inherit_an_index,
     registers::read_after_writes,
     registers::read_during_a_write,
+    registers::close_after_a_write_back,
     registers::collect_under_a_round,
     registers::close_under_a_write,
     registers::go_on_in_a_closed_log,

@@ -79,6 +79,27 @@ pub fn read_during_a_write(run: &mut Run) {
     run.story.read(second, 0);
 }
 
+/// The liars take part in a reader's write-back, and hide the entry from the next reader and the closer.
+pub fn close_after_a_write_back(run: &mut Run) {
+    let [writer, reader, second] = run.story.writers();
+    run.corrupt_with(Lie::Corrupt);
+    let reached = run.pick([3, 4, 4, 4, 5]);
+    run.story.hold(Site::Append, run.line[reached..].concat());
+    match run.one_in(2) {
+        true => run.story.write(writer, 0),
+        false => run.story.patch(writer, 0..1),
+    };
+    run.story.hold_for(reader, Site::Name, run.line[5].clone());
+    run.story.read(reader, 0);
+
+    run.corrupt_with(Lie::Deny);
+    if run.one_in(2) {
+        run.story.hold_for(second, Site::Name, run.line[3].clone());
+        run.story.read(second, 0);
+    }
+    close_without(run, writer);
+}
+
 /// A reader or a closer is held up between its rounds, while what it has heard of is overwritten, and
 /// some of the members drop it.
 pub fn collect_under_a_round(run: &mut Run) {
