@@ -442,14 +442,35 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [2891](2891-a-near-sharer-starves-a-distant-one.md) | A near sharer starves a distant one |
 | [2900](2900-the-promises-after-the-last-fix.md) | The promises after the last fix |
 | [3000](3000-the-mode-follows-the-attachment.md) | The mode follows the attachment |
+| [3020](3020-a-shared-write-announces-itself.md) | A shared write announces itself |
+| [3040](3040-a-write-in-doubt-shuts-its-client-out.md) | A write in doubt shuts its client out |
+| [3041](3041-plain-tcp-needs-the-admins-word.md) | Plain TCP needs the admin's word |
+| [3042](3042-one-process-writes-an-exclusive-volume.md) | One process writes an exclusive volume |
 | [3060](3060-a-difference-carries-its-checksum-and-origin.md) | A difference carries its checksum and its origin |
 | [3061](3061-an-import-marks-its-volume-with-a-snapshot.md) | An import marks its volume with a snapshot |
+| [3062](3062-frozen-and-retired-groups.md) | Frozen and retired groups |
+| [3063](3063-a-deleted-volumes-data-is-billed-to-its-clones.md) | A deleted volume's data is billed to its clones |
+| [3064](3064-metrics-of-single-volumes-need-a-token.md) | The metrics of single volumes need a token |
+| [3065](3065-commands-take-an-id-beside-the-name.md) | Commands take an id beside the name |
 | [3080](3080-the-simulator-runs-the-real-manager.md) | The simulator runs the real manager |
 | [3081](3081-a-restored-managers-old-group-loses-writes.md) | A restored manager's old record of a group loses writes |
+| [3082](3082-the-simulator-runs-the-real-store.md) | The simulator runs the real store |
 | [3100](3100-volumes-are-encrypted-where-bytes-meet-servers.md) | Volumes are encrypted where their bytes meet the servers |
 | [3101](3101-a-record-keeps-the-bytes-it-was-signed-with.md) | A record keeps the bytes that it was signed with |
 | [3102](3102-when-a-host-gets-a-key.md) | When a host gets a key |
+| [3120](3120-logs-are-retired-a-few-at-a-time.md) | Logs are retired a few at a time |
+| [3121](3121-a-stuck-volume-waits-for-the-watch.md) | A stuck volume waits for the watch |
+| [3122](3122-a-report-looks-only-at-changed-volumes.md) | A report looks only at changed volumes |
+| [3123](3123-an-empty-volume-goes-near-its-holder.md) | An empty volume goes near its holder |
 | [3140](3140-a-panic-fails-its-case.md) | A panic fails its case, and CI skips nothing |
 | [3141](3141-a-disk-for-each-case.md) | A disk for each case, and why not yet cores |
 | [3142](3142-races-became-stories.md) | Expected failures that passed either way became stories |
 | [3161](3161-where-a-fleets-time-goes.md) | Where a fleet's time goes |
+| [3200](3200-an-interrupted-import-left-an-empty-volume-unmarked.md) | An interrupted import left an empty volume unmarked |
+| [3220](3220-two-ways-to-take-an-unread-reply-for-read.md) | Two ways to take an unread reply for read |
+| [3221](3221-a-write-was-stored-without-its-note.md) | A write was stored without its note |
+| [3222](3222-which-old-scripts-of-lost-writes-can-still-fail.md) | Which old scripts of lost writes can still fail |
+| [3223](3223-a-short-cut-can-shut-a-sharer-out.md) | A short cut can shut a sharer out |
+| [3240](3240-a-restored-manager-replaces-a-member-twice-and-loses-a-write.md) | A restored manager replaces a member a second time, and a write is lost |
+| [3241](3241-two-managers-of-one-millisecond-fork-a-volume.md) | Two managers of one millisecond fork a volume |
+| [3242](3242-a-detached-program-waits-for-a-restored-manager.md) | A detached program waits for a restored manager |

@@ -163,6 +163,7 @@ fn cargo(arguments: &str) -> Command {
 
 fn lint() -> Result<()> {
     docs::check()?;
+    journal::check()?;
     python::lint()?;
     packages::install_linters()?;
     run(&mut cargo("fmt --all --check"))?;
