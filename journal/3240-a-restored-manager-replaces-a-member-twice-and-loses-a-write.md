@@ -20,6 +20,6 @@
 | A `Put` names the record's hash | It closes the story's window, and changes the protocol. A write that ends between the members' last reports and the second record would still be lost. |
 | The epoch leaps after a restore, as the revision does | A member signs for any earlier epoch in which it had its seat. |
 | The closer counts a seat of any signed record | It would need the lost record, and the column of a server that is in no group. |
-| A group's record is stored as a proposal, under the members' promise of a term | This is the cure, and would replace both rules of 3081. It changes the protocol and the servers' rows. |
+| A group's record is stored as a proposal, under the members' promise of a term | This is the cure, and [3260](3260-how-groups-records-could-be-kept-from-forking.md) designs it. It changes the protocol and the servers' rows. |
 
 **Test.** `a_write_outlives_a_replacement_that_a_restored_manager_makes_again_with_another_joiner`, which is expected to fail, and `a_write_outlives_a_replacement_of_which_only_its_holder_has_heard`.

@@ -7,7 +7,8 @@ In the story one signs a commit as revision 3, and the other a notice. The judge
 
 It takes an admin who starts a second manager while the first still runs, which [MANAGER](../docs/MANAGER.md#restoring) forbids. Managers that share an etcd have one database, and each term is above the last.
 
-**Open.** We built none of these.
+**Open.** The last of these is built, in the commits f7194885 to 0d2c7d1f, which the history keeps and the product lacks. They have its own entry, and pass the simulator, the mutants and the tests of restores.
+They change the data protocol, and make a manager with a slow clock wait in one more case. Neither the scripts on slow clocks nor an independent test has run on them.
 
 | option | why it is not enough, or not small |
 |---|---|

@@ -74,3 +74,19 @@ fn of_two_managers_that_begin_one_after_the_other_only_one_signs() {
 fn of_two_managers_that_begin_in_one_millisecond_only_one_signs() {
     race_two_managers(World::restore_twin_manager);
 }
+
+/// The members have reported nothing newer, and the second record has yet to reach them. So it would not help if
+/// a `Put` named its record.
+#[test]
+#[should_panic(expected = "a read missed an acknowledged write")]
+fn a_write_outlives_a_replacement_that_a_restored_manager_makes_again_on_earlier_reports() {
+    Story::tell(|story| {
+        let holder = lose_a_replacement(story);
+        story.hold(Site::Report, Story::ALL);
+        story.hold_for(holder, Site::Put, [0]);
+        assert!(story.write_large(holder).is_done());
+        story.replace(5, 7);
+        story.world.kill(holder);
+        story.reopen();
+    });
+}
