@@ -289,7 +289,7 @@ impl Misdeed {
 
     fn future_segment(&mut self) -> SegmentId {
         let mark = Mark {
-            generation: Generation(self.host.volume().revision + self.rng.random_range(1..4)),
+            generation: Generation(self.host.volume().revision + self.rng.random_range(1..5)),
             number: self.rng.random_range(1..5),
         };
         self.host.segment(mark)

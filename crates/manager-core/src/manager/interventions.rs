@@ -56,8 +56,12 @@ impl Manager {
             }
             Intervention::AddGroup(code, servers) => _ = registry.create_group(code, &servers),
             Intervention::Replace(group, position, joiner) => {
-                if !registry.is_current()
-                    || registry.is_frozen(group)
+                if !registry.is_current() {
+                    return false;
+                }
+                // The planner does this before its moves, and a passive manager has none.
+                self.liveness.thaw_groups(registry);
+                if registry.is_frozen(group)
                     || !self.liveness.vouches_for(registry, registry.group(group))
                 {
                     return false;

@@ -49,6 +49,22 @@ pub fn restore_between_records(run: &mut Run) {
     run.story.step(Read);
 }
 
+/// One restored manager may find a commit that few members have stored, and the next may miss those.
+pub fn restore_twice_after_a_commit(run: &mut Run) {
+    let holder = run.story.takeover();
+    run.story.write(holder, 0);
+    run.story.step(Action::Backup);
+    let reached = run.pick([1, 1, 1, 2]);
+    let unreached = run.line[reached..].concat();
+    run.delay(Site::Propose, unreached, |run| run.story.commit(holder));
+    run.story.step(Action::Kill);
+
+    for unheard in [run.sixths(1), run.line[0].clone()] {
+        restore_without(run, unheard);
+    }
+    run.story.step(Action::Takeover);
+}
+
 /// The restored manager may get the answers of its first round, and then reach nobody.
 fn restore_without(run: &mut Run, unheard: Vec<u32>) {
     let answers = run.delay(Site::Answer, run.all(), |run| {

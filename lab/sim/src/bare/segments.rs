@@ -7,7 +7,7 @@ use stonework_index::{Stamp, Target};
 use stonework_map::{Afterwards, Certified, Commit, Generation, LogId, Mark, Parts, Petition};
 
 use super::Run;
-use crate::{Action, NodeId, Servers, Site, Spread};
+use crate::{Action, Lie, NodeId, Servers, Site, Spread};
 
 /// No change of the first blocks reaches this one.
 const FAR_BLOCK: u64 = 40;
@@ -40,6 +40,52 @@ pub fn replace_among_writes(run: &mut Run) {
         let action = run.pick([Tidy, Tidy, Tidy, Tidy, Notify, Takeover]);
         run.story.step(action);
     }
+}
+
+/// The manager waits for the joiner's own report too, so only a joiner that lies tests the count of the others.
+/// The earlier liars have reformed by then, and lack what they have signed for.
+pub fn replace_by_a_liar(run: &mut Run) {
+    use Action::{Large, Notify, Tidy};
+    run.story.takeover();
+    run.maybe(Tidy);
+    run.corrupt_with(Lie::Deny);
+    let unreached = run.sixths(1);
+    run.delay(Site::Put, unreached, |run| run.story.step(Large));
+    for server in run.line[0].clone().ids() {
+        run.story.world.reform(server);
+    }
+    if !run.one_in(4) {
+        run.story.hold(Site::Get, run.all());
+    }
+
+    replace(run);
+    run.story.corrupt(run.line[6][0], Lie::Deny);
+    for _ in 0..run.rng.random_range(4..10) {
+        let action = run.pick([Tidy, Tidy, Notify]);
+        run.story.step(action);
+    }
+}
+
+/// A liar commits a segment with few receipts while the reports that free the former member come in.
+pub fn commit_as_a_member_leaves(run: &mut Run) {
+    let liar = run.story.lying_holder();
+    run.corrupt();
+    replace(run);
+    let (spread, commits_first) = (spread(run), !run.one_in(4));
+    let segment = run.story.lie(liar, async move |liar| {
+        liar.petition(Petition::Refresh).await;
+        if commits_first {
+            liar.commit(2, &[]).await;
+        }
+        liar.store(3, 7, &spread).await
+    });
+
+    run.maybe(Action::Tidy);
+    if !run.one_in(4) {
+        run.story.hold(Site::Get, run.all());
+    }
+    (run.story).lie(liar, async move |liar| liar.commit(4, &[&segment]).await);
+    run.story.step(Action::Tidy);
 }
 
 /// A pack or a commit is held up anywhere, while writes that may never end and snapshots pass it.
@@ -120,6 +166,23 @@ pub fn commit_as_a_liar(run: &mut Run) {
     if let Some(draft) = shelved {
         submit(run, liar, draft);
     }
+    if run.one_in(2) {
+        let future = future_mark(run);
+        run.story.lie(liar, async move |liar| {
+            let segment = liar.segment(future);
+            liar.put(segment, Vec::new(), &Spread::all()).await
+        });
+        let holder = run.story.takeover();
+        run.story.write_large(holder);
+    }
+}
+
+/// A mark that the next holder may use. Its opening follows a notice and a fence, and perhaps the liar's release.
+fn future_mark(run: &mut Run) -> Mark {
+    Mark {
+        generation: Generation(run.story.record().revision + run.pick([2, 3, 3, 4, 4, 5])),
+        number: run.rng.random_range(1..4),
+    }
 }
 
 fn submit(run: &mut Run, liar: NodeId, draft: Commit) {
@@ -187,11 +250,8 @@ pub fn inherit_an_index(run: &mut Run) {
 
 fn leave_an_index(run: &mut Run, liar: NodeId) {
     let past = run.story.segments().first().map(|it| it.line.segment);
-    let revision = run.story.record().revision + run.pick([1, 2, 2, 3]);
-    let future = Mark {
-        generation: Generation(revision),
-        number: run.rng.random_range(1..4),
-    };
+    let future = future_mark(run);
+    let revision = future.generation.0;
     let (kind, dropped) = (run.rng.random_range(0..3), Parts(run.pick([1, 1, 2, 3])));
     run.story.lie(liar, async move |liar| {
         let (mark, all, blocks) = (liar.mark(2), Spread::all(), liar.volume().blocks());
