@@ -43,6 +43,8 @@ pub(crate) struct Managers {
     model: Simulated,
     /// What the managers' clock showed, or would have, when the run began.
     origin: Rc<Cell<Instant>>,
+    /// What that clock showed when the newest manager started.
+    last_start: Instant,
     overrides: Overrides,
     last_link: Link,
 }
@@ -63,6 +65,7 @@ impl Managers {
             backup: model.copy(),
             model,
             origin: Rc::new(origin.into()),
+            last_start: origin,
             overrides: Overrides {
                 groups: None,
                 log_servers: vec![Vec::new(); 2 * usize::from(is_fixed)],
@@ -353,6 +356,14 @@ impl World {
         self.start_manager_on(self.managers.backup.clone(), provenance);
     }
 
+    /// Like [`World::restore_manager`], on a machine whose clock shows what the last manager's did at its start.
+    pub fn restore_twin_manager(&mut self, provenance: Provenance) {
+        let origin = self.managers.origin.get();
+        (self.managers.origin).set(self.managers.last_start - self.now - START_TIME);
+        self.restore_manager(provenance);
+        self.managers.origin.set(origin);
+    }
+
     pub(crate) fn stop_manager(&mut self) {
         // A manager that restarts can otherwise miss that a disk has gone back a little.
         if self.setup.loses_logs {
@@ -380,6 +391,7 @@ impl World {
     fn start_manager_on(&mut self, database: DatabaseCopy, provenance: Provenance) {
         self.managers.origin.update(|it| it + START_TIME);
         let now = self.managers.origin.get() + self.now;
+        self.managers.last_start = now;
         self.run_manager(self.managers.model.successor(database, provenance, now));
         self.managers.origin.update(|it| it + TERM_SPACING);
         self.find_the_manager();

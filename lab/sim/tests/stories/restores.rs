@@ -5,6 +5,7 @@
 
 use stonework_lab_sim::{Action, Lie, Provenance, Site, Story};
 use stonework_map::ServerId;
+use stonework_volume::Role;
 
 fn hold_and_back_up(story: &mut Story) {
     let holder = story.takeover();
@@ -266,5 +267,28 @@ fn a_member_that_has_come_and_gone_since_the_back_up_discards_its_shard() {
         story.step(Action::Restore);
         story.world.settle();
         (0..4).for_each(|_| story.heartbeats(Story::ALL));
+    });
+}
+
+#[test]
+#[should_panic(expected = "Stall: a call has the outcome None")]
+fn a_detached_holder_whose_claim_is_refused_gets_an_error() {
+    Story::tell(|story| {
+        let holder = story.world.join(Role::Holder).expect("a manager is up");
+        story.ready(holder);
+        story.step(Action::Backup);
+        story.step(Action::Detach);
+        story.world.settle();
+
+        // The first detach after a restore begins an epoch of grants, whose record lists no earlier end.
+        story.step(Action::Restore);
+        story.step(Action::Detach);
+        story.world.settle();
+        story.step(Action::Restore);
+        story.step(Action::Notify);
+
+        let read = story.read(holder, 0);
+        story.world.settle();
+        story.must_end(read);
     });
 }
