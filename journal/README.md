@@ -465,6 +465,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3140](3140-a-panic-fails-its-case.md) | A panic fails its case, and CI skips nothing |
 | [3141](3141-a-disk-for-each-case.md) | A disk for each case, and why not yet cores |
 | [3142](3142-races-became-stories.md) | Expected failures that passed either way became stories |
+| [3160](3160-a-providers-load.md) | A provider's load, and what encryption and announcements cost |
 | [3161](3161-where-a-fleets-time-goes.md) | Where a fleet's time goes |
 | [3200](3200-an-interrupted-import-left-an-empty-volume-unmarked.md) | An interrupted import left an empty volume unmarked |
 | [3220](3220-two-ways-to-take-an-unread-reply-for-read.md) | Two ways to take an unread reply for read |
@@ -474,3 +475,4 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3240](3240-a-restored-manager-replaces-a-member-twice-and-loses-a-write.md) | A restored manager replaces a member a second time, and a write is lost |
 | [3241](3241-two-managers-of-one-millisecond-fork-a-volume.md) | Two managers of one millisecond fork a volume |
 | [3242](3242-a-detached-program-waits-for-a-restored-manager.md) | A detached program waits for a restored manager |
+| [3260](3260-how-groups-records-could-be-kept-from-forking.md) | How groups' records could be kept from forking |
