@@ -25,11 +25,11 @@ use stonework_map::{
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
-use crate::follower::Follower;
-use crate::petitioner::Petitioner;
+use crate::holder::watchdog::Watchdog;
+use crate::petitions::petitioner::Petitioner;
+use crate::reading::follower::Follower;
+use crate::reading::snapshot::Snapshot;
 use crate::sharing::{Change, Sharer};
-use crate::snapshot::Snapshot;
-use crate::watchdog::Watchdog;
 use crate::{Counters, Error, Holder, Progress, Reply, Request, Resources, Tuning};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;

@@ -15,56 +15,33 @@
 //!
 //! This crate knows nothing of codes, quorums or the index's format, and does no I/O.
 
-mod backlog;
-mod budget;
-mod buffer;
-mod close;
-mod commit;
+mod committing;
 mod counters;
-mod edges;
-mod entry;
-mod extents;
-mod flatten;
-mod follower;
-mod forwarding;
-mod garbage;
 mod handle;
 mod holder;
-mod litter;
-mod log_book;
-mod newer_groups;
-mod pace;
-mod pack;
-mod petitioner;
+mod petitions;
 mod progress;
-mod reader;
+mod reading;
 mod request;
 mod resources;
-mod salvage;
-mod shared;
 mod sharing;
-mod snapshot;
 mod space;
-mod tenure;
-mod throttle;
-mod ticket;
 mod tuning;
-mod watchdog;
-mod writer;
+mod writing;
 
-pub use close::settle;
+pub use committing::close::settle;
 pub use counters::Counters;
-pub use entry::{Body, History, Payload, Placed};
-pub use garbage::{
-    cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,
-};
 pub use handle::{Handle, Role};
 pub use holder::Holder;
 pub use progress::Progress;
 pub use request::{Data, Error, Reply, Request, Span};
 pub use resources::Resources;
+pub use space::garbage::{
+    cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,
+};
 pub use space::{
     least_quota_parts, quota_beside_pins, quota_parts, rollback_quota_parts, working_quota_parts,
 };
 pub use stonework_index::Difference;
 pub use tuning::Tuning;
+pub use writing::entry::{Body, History, Payload, Placed};

@@ -7,7 +7,7 @@ use stonework_index::PageCache;
 use stonework_segment::Peers;
 use stonework_task::{Context, Window};
 
-use crate::budget::Budget;
+use crate::holder::budget::Budget;
 
 /// The least and the most room for the answers to reads. A volume can take half of it.
 const MIN_ANSWER_BYTES: usize = 16 << 20;

@@ -16,11 +16,11 @@ use stonework_mutant::mutant;
 use stonework_task::Session;
 use stonework_wire::Sectors;
 
-use crate::buffer::Layer;
-use crate::commit::Committer;
-use crate::extents::{Extent, Extents, Place};
-use crate::reader::{load_committed, locate_committed};
+use crate::committing::commit::Committer;
+use crate::reading::reader::{load_committed, locate_committed};
 use crate::request::zeros;
+use crate::writing::buffer::Layer;
+use crate::writing::extents::{Extent, Extents, Place};
 
 /// The partly written blocks whose old contents a close reads side by side.
 const READS_IN_FLIGHT: usize = 64;

@@ -10,8 +10,8 @@ use stonework_map::{
 };
 use stonework_segment::part_blocks;
 
-use crate::commit::Committer;
-use crate::garbage::cleanable_parts;
+use crate::committing::commit::Committer;
+use crate::space::garbage::cleanable_parts;
 use crate::space::{min_cleaning_parts, quota_beside_pins, quota_parts};
 
 /// A log for fewer blocks would not take the largest entry.

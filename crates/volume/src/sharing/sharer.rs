@@ -20,14 +20,14 @@ use stonework_wire::{Ask, Sectors};
 
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};
 use super::seniority::{Rank, Seniority};
-use crate::commit::Committer;
-use crate::extents::{Extent, Extents, Place};
-use crate::garbage::live_blocks;
-use crate::petitioner::Petitioner;
-use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
+use crate::committing::commit::Committer;
+use crate::holder::watchdog::Watchdog;
+use crate::petitions::petitioner::Petitioner;
+use crate::reading::reader::{load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
+use crate::space::garbage::live_blocks;
 use crate::space::quota_parts;
-use crate::watchdog::Watchdog;
+use crate::writing::extents::{Extent, Extents, Place};
 use crate::{Counters, Error, Progress, Reply, Request, Resources};
 
 /// The most sectors of which one question to the log is sure to tell.

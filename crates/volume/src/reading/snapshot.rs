@@ -6,9 +6,9 @@
 
 use stonework_map::PinId;
 
-use crate::commit::Committer;
-use crate::petitioner::Petitioner;
-use crate::reader::{difference, load_committed, locate_committed, reply_of, spans_of};
+use crate::committing::commit::Committer;
+use crate::petitions::petitioner::Petitioner;
+use crate::reading::reader::{difference, load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
 use crate::{Error, Reply, Request, Resources};
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use stonework_log::EntryKind;
 use stonework_map::{BLOCK_BYTES, Certified, Cipher, Code, Grain, Parts};
 
-use crate::extents::{Extent, Place};
+use crate::writing::extents::{Extent, Place};
 
 /// What the holder knew of earlier entries. It lets a closer notice that one is missing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -10,7 +10,7 @@ use stonework_segment::Segments;
 use stonework_task::{Session, first};
 
 use crate::Resources;
-use crate::petitioner::Petitioner;
+use crate::petitions::petitioner::Petitioner;
 use crate::space::quota_parts;
 
 /// The most segments that a holder leaves uncommitted. The rest of what a commit may add is for a

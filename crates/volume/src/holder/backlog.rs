@@ -15,10 +15,10 @@ use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS, Volume};
 use stonework_segment::part_blocks;
 
 use crate::Progress;
-use crate::edges::{Edge, Edges};
-use crate::extents::{Extent, Extents, Place};
 use crate::request::zeros;
-use crate::ticket::Ticket;
+use crate::writing::edges::{Edge, Edges};
+use crate::writing::extents::{Extent, Extents, Place};
+use crate::writing::ticket::Ticket;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 

@@ -15,8 +15,8 @@ use stonework_map::Petition;
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Time, first};
 
-use crate::forwarding;
-use crate::petitioner::Petitioner;
+use crate::petitions::forwarding;
+use crate::petitions::petitioner::Petitioner;
 
 /// A volume that stays stuck beside a working watch still asks after this long, in case the watch has left
 /// something out.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stonework_mutant::mutant;
 
-use crate::entry::History;
+use crate::writing::entry::History;
 
 /// What a holder has begun under a number, other than a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,7 +19,7 @@ use stonework_map::BLOCK_BYTES;
 use stonework_mutant::mutant;
 
 use crate::Error;
-use crate::extents::{Extent, Place};
+use crate::writing::extents::{Extent, Place};
 
 type Watched = RefCell<BTreeMap<u64, Weak<Edge>>>;
 

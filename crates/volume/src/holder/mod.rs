@@ -1,5 +1,14 @@
 //! The holder: its requests, and its life from one generation to the next.
 
+pub mod backlog;
+pub mod budget;
+pub mod litter;
+pub mod log_book;
+pub mod shared;
+pub mod tenure;
+pub mod throttle;
+pub mod watchdog;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
@@ -12,15 +21,15 @@ use stonework_map::{Afterwards, BLOCK_BYTES, Credentials, PublicKey};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
-use crate::backlog::{Piece, Pieces};
-use crate::close::close;
-use crate::commit::Committer;
-use crate::petitioner::Petitioner;
+use crate::committing::close::close;
+use crate::committing::commit::Committer;
+use crate::holder::backlog::{Piece, Pieces};
+use crate::holder::shared::Shared;
+use crate::holder::tenure::Tenure;
+use crate::holder::watchdog::Busy;
+use crate::petitions::petitioner::Petitioner;
 use crate::request::blocks_of;
-use crate::shared::Shared;
-use crate::tenure::Tenure;
-use crate::ticket::Ticket;
-use crate::watchdog::Busy;
+use crate::writing::ticket::Ticket;
 use crate::{Counters, Error, Progress, Reply, Request, Resources, Tuning};
 
 #[derive(Clone)]

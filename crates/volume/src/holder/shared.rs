@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use stonework_task::{Context, Session, Signal, Time};
 
-use crate::backlog::Backlog;
-use crate::petitioner::Petitioner;
-use crate::watchdog::Watchdog;
+use crate::holder::backlog::Backlog;
+use crate::holder::watchdog::Watchdog;
+use crate::petitions::petitioner::Petitioner;
 use crate::{Counters, Resources, Tuning};
 
 /// What a [`Holder`](crate::Holder) lends to each of its tenures.

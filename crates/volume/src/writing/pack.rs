@@ -9,8 +9,8 @@ use stonework_map::{Cipher, Grain, MAX_SEGMENT_BLOCKS, Mark};
 use stonework_segment::{Segments, part_blocks};
 use stonework_wire::Priority;
 
-use crate::entry::Placed;
-use crate::extents::Extent;
+use crate::writing::entry::Placed;
+use crate::writing::extents::Extent;
 
 /// The blocks of one segment.
 #[derive(Default)]

@@ -12,8 +12,8 @@ use stonework_map::SegmentId;
 use stonework_mutant::mutant;
 use stonework_wire::{Body, EntryName, Priority};
 
-use crate::buffer::Layer;
-use crate::commit::Committer;
+use crate::committing::commit::Committer;
+use crate::writing::buffer::Layer;
 
 /// The log gets so many times the usual patience to drop its entries, before the closer tries a loan.
 const DROP_PATIENCES: u32 = 10;

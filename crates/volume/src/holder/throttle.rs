@@ -8,12 +8,12 @@ use std::rc::Rc;
 use stonework_map::BLOCK_BYTES;
 use stonework_task::Time;
 
-use crate::backlog::{Backlog, Next};
-use crate::budget::{Account, Holding};
-use crate::commit::{MAX_RUNS, MAX_SEGMENTS};
-use crate::shared::Shared;
+use crate::committing::commit::{MAX_RUNS, MAX_SEGMENTS};
+use crate::holder::backlog::{Backlog, Next};
+use crate::holder::budget::{Account, Holding};
+use crate::holder::shared::Shared;
 use crate::space::{Effort, Space};
-use crate::writer::{Load, Writer};
+use crate::writing::writer::{Load, Writer};
 
 /// A volume keeps at most this many full buffers in memory, so that slow packs slow the guest.
 const MAX_BUFFERS: u64 = 4;

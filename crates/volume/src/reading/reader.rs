@@ -16,11 +16,11 @@ use stonework_map::{BLOCK_BYTES, Grain, Line, PinId};
 use stonework_task::{Signal, Unavailable};
 use stonework_wire::Priority;
 
-use crate::commit::Committer;
-use crate::extents::{Extent, Extents, Place};
+use crate::committing::commit::Committer;
+use crate::holder::shared::Shared;
 use crate::request::{MAX_ZEROS_BYTES, blocks_of, zeros};
-use crate::shared::Shared;
-use crate::writer::Writer;
+use crate::writing::extents::{Extent, Extents, Place};
+use crate::writing::writer::Writer;
 use crate::{Data, Error, Reply, Span};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;

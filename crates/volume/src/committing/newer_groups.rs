@@ -16,8 +16,8 @@ use stonework_mutant::mutant;
 use stonework_task::Session;
 use stonework_wire::{Body, Priority};
 
-use crate::forwarding::take_answer;
-use crate::petitioner::Petitioner;
+use crate::petitions::forwarding::take_answer;
+use crate::petitions::petitioner::Petitioner;
 
 /// Ends once the session has a record of each group by which these segments can be judged.
 pub async fn learn(session: &Session, manager: &Petitioner, segments: &[&Certified]) {

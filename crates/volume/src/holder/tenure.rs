@@ -13,13 +13,13 @@ use stonework_map::{Afterwards, Mark, Petition};
 use stonework_mutant::mutant;
 use stonework_task::{Signal, Time, first};
 
-use crate::backlog::Piece;
-use crate::commit::Committer;
-use crate::reader::Reader;
-use crate::shared::Shared;
+use crate::committing::commit::Committer;
+use crate::holder::backlog::Piece;
+use crate::holder::shared::Shared;
+use crate::holder::throttle::Throttle;
+use crate::reading::reader::Reader;
 use crate::space::{Effort, Moment, Space, Verdict};
-use crate::throttle::Throttle;
-use crate::writer::Writer;
+use crate::writing::writer::Writer;
 use crate::{Error, Progress};
 
 /// Runs one generation's writes, commits and petitions for room, side by side.

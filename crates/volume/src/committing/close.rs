@@ -15,17 +15,18 @@ use stonework_segment::part_blocks;
 use stonework_task::{Session, first};
 use stonework_wire::{EntryName, Priority};
 
-use crate::buffer::Layer;
-use crate::commit::{Committer, MAX_RUNS, MAX_SEGMENTS};
-use crate::entry::{Body, Payload, Placed};
-use crate::extents::Place;
-use crate::garbage::clean_and_release;
-use crate::litter::Litter;
-use crate::pack::Layout;
-use crate::petitioner::Petitioner;
-use crate::salvage::Survey;
+use crate::committing::commit::{Committer, MAX_RUNS, MAX_SEGMENTS};
+use crate::committing::flatten;
+use crate::committing::salvage::Survey;
+use crate::holder::litter::Litter;
+use crate::petitions::petitioner::Petitioner;
+use crate::space::garbage::clean_and_release;
 use crate::space::quota_parts;
-use crate::{Resources, Tuning, flatten, sharing};
+use crate::writing::buffer::Layer;
+use crate::writing::entry::{Body, Payload, Placed};
+use crate::writing::extents::Place;
+use crate::writing::pack::Layout;
+use crate::{Resources, Tuning, sharing};
 
 /// The numbers that a closer takes in its generation.
 const PACK_NUMBER: u64 = 1;
@@ -208,7 +209,8 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
 
     let placed = entries.iter().flat_map(|(_, entry)| entry.body.segments());
     let segments = Vec::from_iter(placed.map(|it| &it.segment));
-    crate::newer_groups::learn(committer.session(), &committer.manager, &segments).await;
+    crate::committing::newer_groups::learn(committer.session(), &committer.manager, &segments)
+        .await;
 
     let credentials = committer.session().credentials();
     let (mut layer, mut applied, mut unreadable) = (Layer::default(), 0, 0);

@@ -1,9 +1,9 @@
 //! Flattening or renewing a volume that has no holder to do it. The steward copies one batch with each
 //! commit of an idle volume, and with each close of a shared log.
 
-use crate::commit::Committer;
+use crate::committing::commit::Committer;
 use crate::space::Space;
-use crate::writer::Load;
+use crate::writing::writer::Load;
 
 /// Asks for the room of the next batch, and gives the blocks that may be copied and the parts that those
 /// take. The commit also stores so many other blocks, in so many parts.

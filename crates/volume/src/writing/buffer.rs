@@ -8,7 +8,7 @@ use stonework_index::{Changes, Target};
 use stonework_map::{Certified, SegmentId};
 use stonework_mutant::mutant;
 
-use crate::extents::{Extent, Extents, Place};
+use crate::writing::extents::{Extent, Extents, Place};
 
 /// The changes that one commit covers.
 #[derive(Clone, Default)]

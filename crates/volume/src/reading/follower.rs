@@ -19,10 +19,10 @@ use stonework_map::{Credentials, Petition};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, first};
 
-use crate::commit::Committer;
-use crate::forwarding::may_read;
-use crate::petitioner::Petitioner;
-use crate::snapshot::look_at_commit;
+use crate::committing::commit::Committer;
+use crate::petitions::forwarding::may_read;
+use crate::petitions::petitioner::Petitioner;
+use crate::reading::snapshot::look_at_commit;
 use crate::{Error, Reply, Request, Resources};
 
 /// A follower that waits for a barrier asks the manager again after this fraction of the time that it has waited.

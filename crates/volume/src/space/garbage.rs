@@ -9,8 +9,8 @@ use stonework_map::{Afterwards, Mode, Volume};
 use stonework_segment::part_blocks;
 use stonework_task::first;
 
-use crate::commit::Committer;
-use crate::flatten;
+use crate::committing::commit::Committer;
+use crate::committing::flatten;
 use crate::space::{parts_for_pins, settled_parts};
 
 /// The parts of the last commit, with their garbage.

@@ -1,7 +1,7 @@
 //! The changes that a holder has begun, from their numbers to their acknowledgements.
 //!
 //! A small write or a trim is appended at once. A large write or a pack first stores its segments, and
-//! then appends their notice. The writer does what it is told, and [`Throttle`](crate::throttle::Throttle)
+//! then appends their notice. The writer does what it is told, and [`Throttle`](crate::holder::throttle::Throttle)
 //! decides when there is room for it.
 
 use std::collections::BTreeMap;
@@ -20,13 +20,13 @@ use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 use stonework_wire::Priority;
 
-use crate::backlog::{Batch, Next};
-use crate::buffer::Buffer;
-use crate::entry::{Body, History, Payload, Placed};
-use crate::extents::{Extent, Extents};
-use crate::log_book::{Kind, LogBook};
-use crate::pack::{Layout, encrypt_blocks};
-use crate::ticket::Ticket;
+use crate::holder::backlog::{Batch, Next};
+use crate::holder::log_book::{Kind, LogBook};
+use crate::writing::buffer::Buffer;
+use crate::writing::entry::{Body, History, Payload, Placed};
+use crate::writing::extents::{Extent, Extents};
+use crate::writing::pack::{Layout, encrypt_blocks};
+use crate::writing::ticket::Ticket;
 
 /// What has been begun for one commit to cover.
 #[derive(Clone, Copy, Debug, Default)]

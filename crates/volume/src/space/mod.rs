@@ -14,6 +14,9 @@
 //! have counted on. A change that then finds none is refused, even an overwrite or a trim. The same holds for
 //! a clone, which begins with an index and no quota.
 
+pub mod garbage;
+pub mod pace;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,10 +27,10 @@ use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 
 use crate::Tuning;
-use crate::commit::Committer;
-use crate::garbage::{self, cleanable_parts, live_parts};
-use crate::pace::Pace;
-use crate::writer::Load;
+use crate::committing::commit::Committer;
+use crate::space::garbage::{cleanable_parts, live_parts};
+use crate::space::pace::Pace;
+use crate::writing::writer::Load;
 
 /// With a thirteenth of garbage, copying this many parts gains at least one.
 const MIN_CLEANING_PARTS: u64 = 16;

@@ -1,0 +1,4 @@
+//! Asking the manager, and doing without it.
+
+pub mod forwarding;
+pub mod petitioner;
