@@ -11,7 +11,7 @@ use stonework_task::{Session, first};
 
 use crate::Resources;
 use crate::petitions::petitioner::Petitioner;
-use crate::space::quota_parts;
+use crate::space::charge::quota_parts;
 
 /// The most segments that a holder leaves uncommitted. The rest of what a commit may add is for a
 /// closer's pack, the index and the cleaner.

@@ -11,10 +11,10 @@ pub async fn make_room(committer: &Committer, other_blocks: u64, other_parts: u6
     let (usage, load) = (committer.index.usage().await, Load::default());
     let mut space = Space::new(committer, usage);
     space.plan_copies(&load, other_blocks, other_parts);
-    if space.wants_room() {
+    if space.quota.wants_room() {
         committer
             .manager
-            .ask(space.take_petition().petition())
+            .ask(space.quota.take_petition().petition())
             .await;
     }
     let blocks = space.plan_copies(&load, other_blocks, other_parts);

@@ -18,7 +18,8 @@ use crate::holder::backlog::Piece;
 use crate::holder::shared::Shared;
 use crate::holder::throttle::Throttle;
 use crate::reading::reader::Reader;
-use crate::space::{Effort, Moment, Space, Verdict};
+use crate::space::quota::{Moment, Verdict};
+use crate::space::{Effort, Space};
 use crate::writing::writer::Writer;
 use crate::{Error, Progress};
 
@@ -124,7 +125,7 @@ impl Tenure {
     /// Whether a write of so many blocks may be queued as if all of them were holes.
     pub fn has_plenty_for(&self, blocks: u64) -> bool {
         let queued = self.shared.backlog.borrow().new_blocks();
-        self.space.borrow().has_plenty_for(queued + blocks)
+        self.space.borrow().quota.has_plenty_for(queued + blocks)
     }
 
     /// Waits until a write may be queued, which must then happen at once. Gives at least the number
@@ -134,18 +135,19 @@ impl Tenure {
             return Ok(blocks.end - blocks.start);
         }
 
-        let arrival = self.space.borrow_mut().moment();
+        let arrival = self.space.borrow_mut().quota.moment();
         loop {
             let holes = self.reader().count_holes(blocks.clone()).await;
             self.space
                 .borrow_mut()
+                .quota
                 .note_lookup(blocks.end - blocks.start, holes);
             let new_blocks = (holes + self.trimmed_blocks(&blocks)).min(blocks.end - blocks.start);
             if holes == 0 {
                 return Ok(new_blocks);
             }
             let queued = self.shared.backlog.borrow().new_blocks();
-            let verdict = self.space.borrow_mut().judge(queued + holes, arrival);
+            let verdict = self.space.borrow_mut().quota.judge(queued + holes, arrival);
             self.progress.notify();
             match verdict {
                 Verdict::Yes => return Ok(new_blocks),
@@ -217,7 +219,7 @@ impl Tenure {
             let terms = (log, shared.session().credentials().volume.kept_through());
             if reviewed.replace(terms) != Some(terms) {
                 self.review_backlog().await;
-                reviewed_at = self.space.borrow_mut().moment();
+                reviewed_at = self.space.borrow_mut().quota.moment();
                 continue;
             }
             self.judge_held_writes(reviewed_at);
@@ -254,7 +256,7 @@ impl Tenure {
             true => backlog.borrow().new_blocks(),
             false => written.iter().map(|run| run.end - run.start).sum(),
         };
-        if self.space.borrow().has_room_for(new_blocks) {
+        if self.space.borrow().quota.has_room_for(new_blocks) {
             return;
         }
         let holes = join_all(written.into_iter().map(|blocks| reader.holes(blocks))).await;
@@ -265,7 +267,12 @@ impl Tenure {
     fn judge_held_writes(&self, arrival: Moment) {
         let mut backlog = self.shared.backlog.borrow_mut();
         if backlog.is_holding() {
-            match self.space.borrow_mut().judge(backlog.new_blocks(), arrival) {
+            match self
+                .space
+                .borrow_mut()
+                .quota
+                .judge(backlog.new_blocks(), arrival)
+            {
                 Verdict::Yes => backlog.release(),
                 Verdict::Wait => {}
                 Verdict::Full => backlog.refuse(),
@@ -355,9 +362,9 @@ impl Tenure {
             self.shared.backlog.borrow().new_blocks(),
             self.space.borrow_mut(),
         );
-        let had_wanted_room = space.wants_room();
+        let had_wanted_room = space.quota.wants_room();
         let blocks = space.plan_copies(&writer.load(), queued, 0);
-        if space.wants_room() && !had_wanted_room {
+        if space.quota.wants_room() && !had_wanted_room {
             self.progress.notify();
         }
         (blocks > 0).then_some((Afterwards::Continue, Effort::Copy(blocks)))
@@ -467,9 +474,9 @@ impl Tenure {
         let mut backoff = self.shared.manager.backoff();
         loop {
             self.progress
-                .until(|| self.space.borrow().wants_room())
+                .until(|| self.space.borrow().quota.wants_room())
                 .await;
-            let asking = self.space.borrow_mut().take_petition();
+            let asking = self.space.borrow_mut().quota.take_petition();
             let is_answered = self.shared.manager.ask(asking.petition()).await;
             let is_granted = is_answered && self.space.borrow_mut().note_answer(asking);
             self.decided.notify();

@@ -149,7 +149,9 @@ impl Throttle {
 
     fn begin(&mut self, next: Next, backlog: &mut Backlog, writer: &mut Writer, space: &mut Space) {
         let batch = backlog.take(next);
-        space.note_change(batch.new_blocks, matches!(next, Next::Trim { .. }));
+        space
+            .quota
+            .note_change(batch.new_blocks, matches!(next, Next::Trim { .. }));
         let writes = batch.tickets.len() as u64;
         writer.begin(next, batch);
         self.last_write = self.shared.now();

@@ -11,8 +11,8 @@ use stonework_map::{
 use stonework_segment::part_blocks;
 
 use crate::committing::commit::Committer;
+use crate::space::charge::{min_cleaning_parts, quota_beside_pins, quota_parts};
 use crate::space::garbage::cleanable_parts;
-use crate::space::{min_cleaning_parts, quota_beside_pins, quota_parts};
 
 /// A log for fewer blocks would not take the largest entry.
 const MIN_LOG_BLOCKS: u64 = 32;

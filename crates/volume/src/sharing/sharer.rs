@@ -25,8 +25,8 @@ use crate::holder::watchdog::Watchdog;
 use crate::petitions::petitioner::Petitioner;
 use crate::reading::reader::{load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
+use crate::space::charge::quota_parts;
 use crate::space::garbage::live_blocks;
-use crate::space::quota_parts;
 use crate::writing::extents::{Extent, Extents, Place};
 use crate::{Counters, Error, Progress, Reply, Request, Resources};
 

@@ -11,7 +11,7 @@ use stonework_task::first;
 
 use crate::committing::commit::Committer;
 use crate::committing::flatten;
-use crate::space::{parts_for_pins, settled_parts};
+use crate::space::charge::{parts_for_pins, settled_parts};
 
 /// The parts of the last commit, with their garbage.
 pub fn committed_parts(volume: &Volume) -> u64 {

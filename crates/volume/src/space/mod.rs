@@ -1,4 +1,4 @@
-//! The policy of space: what a holder may store, when it cleans, and how much room it asks for.
+//! The policy of space: what a holder may store, and when it cleans. It asks for room in [`quota`].
 //!
 //! Nothing is overwritten in place, so even an overwrite, a trim or a close needs free parts, and only
 //! a commit makes any. Two rules keep a volume from being stuck with a full quota.
@@ -14,26 +14,26 @@
 //! have counted on. A change that then finds none is refused, even an overwrite or a trim. The same holds for
 //! a clone, which begins with an index and no quota.
 
+pub mod charge;
 pub mod garbage;
 pub mod pace;
+pub mod quota;
 
-use std::ops::Range;
 use std::time::Duration;
 
-use stonework_index::{Cleaning, Hints, Index, Usage};
-use stonework_map::{BLOCK_BYTES, Code, Petition, Volume};
+use stonework_index::{Cleaning, Index, Usage};
+use stonework_map::BLOCK_BYTES;
 use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 
 use crate::Tuning;
 use crate::committing::commit::Committer;
+use crate::space::charge::min_cleaning_parts;
 use crate::space::garbage::{cleanable_parts, live_parts};
 use crate::space::pace::Pace;
+use crate::space::quota::{Answer, Asking, Quota};
 use crate::writing::writer::Load;
-
-/// With a thirteenth of garbage, copying this many parts gains at least one.
-const MIN_CLEANING_PARTS: u64 = 16;
 
 /// With less than this share of the room that it should have, a cleaning makes haste.
 const MIN_GENTLE_LEVEL: f64 = 0.75;
@@ -41,86 +41,6 @@ const MIN_GENTLE_LEVEL: f64 = 0.75;
 /// A gentle cleaning takes about twice as long as a hasty one. So it makes haste once its guest has used this
 /// much of its share, which leaves time to finish before the guest is paced.
 const MAX_GENTLE_USE: f64 = 0.25;
-
-/// About what the index takes for each block, once random overwrites have left no runs.
-const INDEX_BYTES_PER_BLOCK: u64 = 24;
-
-/// The least quota with which a holder takes so many blocks of data. The index of
-/// scattered blocks in a large volume may need a little more.
-pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
-    quota_with_index(part_blocks(code) as u64, live_blocks, 0)
-}
-
-/// The same for one volume, whose index may be larger than that, and which may have pins.
-pub fn working_quota_parts(volume: &Volume, live_blocks: u64) -> u64 {
-    let pinned_blocks = garbage::live_blocks(volume) - garbage::unpinned_blocks(volume);
-    quota_beside_pins(
-        volume,
-        live_blocks,
-        live_blocks.saturating_sub(pinned_blocks),
-    )
-}
-
-/// The same, given how many of those blocks no pin has.
-pub fn quota_beside_pins(volume: &Volume, live_blocks: u64, unpinned_blocks: u64) -> u64 {
-    let index_parts = stonework_index::rewrite_parts(volume);
-    // A shared volume's stamps have their garbage too, and each close writes them anew.
-    let stamp_parts = 3 * stonework_index::rewrite_stamp_parts(volume);
-    quota_with_index(part_blocks(volume.code) as u64, live_blocks, index_parts)
-        + stamp_parts
-        + parts_for_pins(volume, live_blocks, unpinned_blocks)
-}
-
-/// The quota that the volume needs after a rollback to its largest snapshot. By then the disks may have no
-/// room to give.
-pub fn rollback_quota_parts(volume: &Volume) -> u64 {
-    mutant!(no_room_for_rollbacks => return 0);
-    let largest = Hints::snapshot_blocks(volume).max();
-    largest.map_or(0, |live_blocks| quota_beside_pins(volume, live_blocks, 0))
-}
-
-/// What the pins add to the room that so many blocks need, of which so many are not pinned.
-pub fn parts_for_pins(volume: &Volume, live_blocks: u64, unpinned_blocks: u64) -> u64 {
-    if volume.pins.is_empty() || mutant!(pins_need_no_room) {
-        return 0;
-    }
-    let settled = |blocks: u64| with_garbage(blocks.div_ceil(part_blocks(volume.code) as u64));
-    (volume.pinned_parts() + settled(unpinned_blocks.min(live_blocks)))
-        .saturating_sub(settled(live_blocks))
-}
-
-fn with_garbage(data_parts: u64) -> u64 {
-    data_parts + data_parts.div_ceil(12)
-}
-
-fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
-    let data = live_blocks.div_ceil(part_blocks);
-
-    // The holder and a closer may each write the index anew. Each of the two also packs a part, and one
-    // more is being written.
-    let reserves = 2 * aged_index_parts(data, index_parts) + 3;
-    settled_parts(data, index_parts) + reserves + min_cleaning_parts(data)
-}
-
-/// What so much data takes once it has been cleaned. The index has as much garbage as pages.
-pub fn settled_parts(data_parts: u64, index_parts: u64) -> u64 {
-    with_garbage(data_parts) + 2 * aged_index_parts(data_parts, index_parts)
-}
-
-fn aged_index_parts(data_parts: u64, index_parts: u64) -> u64 {
-    let aged = (data_parts * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
-    index_parts.max(aged).max(1)
-}
-
-/// The least room in which the cleaner can gain a part, which for little data is room for all of it.
-pub fn min_cleaning_parts(data_parts: u64) -> u64 {
-    MIN_CLEANING_PARTS.min(data_parts + 1)
-}
-
-/// The sum of the volume's quotas.
-pub fn quota_parts(volume: &Volume) -> u64 {
-    volume.shares.iter().map(|share| share.quota_parts).sum()
-}
 
 /// What a commit is to do about space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,37 +70,6 @@ impl Effort {
     }
 }
 
-/// Whether a write may fill its holes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    Yes,
-    /// The manager's answer or a count of the live blocks will tell.
-    Wait,
-    Full,
-}
-
-/// Orders the events that decide whether a volume is full.
-pub type Moment = u64;
-
-/// A petition for room that has been sent.
-#[derive(Clone, Copy)]
-pub struct Asking {
-    needed: u64,
-    wished: u64,
-    /// The quota when it was sent.
-    quota: u64,
-    sent_at: Moment,
-}
-
-impl Asking {
-    pub fn petition(&self) -> Petition {
-        Petition::Room {
-            quota_parts: self.needed,
-            wished_parts: self.wished,
-        }
-    }
-}
-
 /// What the last commit has done about space.
 #[derive(Default)]
 struct LastCommit {
@@ -198,8 +87,7 @@ struct LastCommit {
 /// The commit in flight.
 struct Committing {
     effort: Effort,
-    began: (Moment, Time),
-    new_blocks: u64,
+    began: Time,
     /// The parts that were free when it began.
     free_parts: u64,
     /// While the index is being stored: the most parts that the volume may then take, apart from what
@@ -212,29 +100,13 @@ struct Committing {
 
 /// One generation's account of its space.
 pub struct Space {
+    pub quota: Quota,
     segments: Segments,
     index: Index,
     tuning: Tuning,
     part_blocks: u64,
-    usage: Usage,
-    /// At least the holes that have been filled above the commit in flight.
-    new_blocks: u64,
-    /// Of the blocks that writes have lately looked up, the holes less the others.
-    filling: i64,
     committing: Option<Committing>,
 
-    now: Moment,
-    /// When the number of live blocks last became uncertain, and when they were last counted.
-    uncertain_at: Moment,
-    counted: Range<Moment>,
-    wants_count: bool,
-
-    /// What is to be asked of the manager: the parts that are needed, and those that are wished for.
-    wanted_room: Option<(u64, u64)>,
-    /// When the last petition was sent to which the manager has answered that it has no more.
-    refused_at: Moment,
-    /// No room is asked for before this, unless a write waits for the answer.
-    ask_after: Time,
     /// A renewal that has copied nothing does not go on before this.
     renew_after: Time,
 
@@ -255,21 +127,12 @@ pub struct Space {
 impl Space {
     pub fn new(committer: &Committer, usage: Usage) -> Self {
         Self {
+            quota: Quota::new(committer, usage),
             segments: committer.segments.clone(),
             index: committer.index.clone(),
             tuning: *committer.manager.tuning(),
             part_blocks: part_blocks(committer.session().volume().code) as u64,
-            usage,
-            new_blocks: 0,
-            filling: 0,
             committing: None,
-            now: 1,
-            uncertain_at: 1,
-            counted: 0..0,
-            wants_count: false,
-            wanted_room: None,
-            refused_at: 0,
-            ask_after: Time::ZERO,
             renew_after: Time::ZERO,
             index_halvings: 0,
             is_starving: false,
@@ -284,153 +147,24 @@ impl Space {
         self.part_blocks
     }
 
-    /// A moment after all earlier ones.
-    pub fn moment(&mut self) -> Moment {
-        self.now += 1;
-        self.now
-    }
-
     fn time(&self) -> Time {
         self.segments.session().context().now()
-    }
-
-    fn quota(&self) -> u64 {
-        quota_parts(&self.segments.session().volume())
     }
 
     fn parts(&self, blocks: u64) -> u64 {
         blocks.div_ceil(self.part_blocks)
     }
 
-    /// At least the blocks that hold data, given so many new ones that have not begun.
-    fn live_blocks(&self, more: u64) -> u64 {
-        self.with_new_blocks(self.usage.live_blocks, more)
-    }
-
-    fn with_new_blocks(&self, committed: u64, more: u64) -> u64 {
-        let frozen = (self.committing.as_ref()).map_or(0, |commit| commit.new_blocks);
-        let live = committed.saturating_add(frozen + self.new_blocks + more);
-        live.min(self.segments.session().volume().blocks())
-    }
-
     fn cleaners_parts(&self) -> u64 {
-        min_cleaning_parts(self.parts(self.live_blocks(0)))
-    }
-
-    /// The quota in which so many blocks can be overwritten for ever.
-    fn quota_for(&self, live_blocks: u64) -> u64 {
-        let index_parts = self.index.commit_parts(0);
-        quota_with_index(self.part_blocks, live_blocks, index_parts)
-    }
-
-    /// The quota that the volume needs with so many new blocks that have not begun.
-    fn quota_with(&self, more: u64) -> u64 {
-        self.quota_for(self.live_blocks(more)) + self.parts_for_pins(more)
-    }
-
-    fn parts_for_pins(&self, more: u64) -> u64 {
-        let unpinned = self.with_new_blocks(self.usage.unpinned_blocks, more);
-        parts_for_pins(
-            &self.segments.session().credentials().volume,
-            self.live_blocks(more),
-            unpinned,
-        )
-    }
-
-    /// How far ahead of its data the volume's quota should be.
-    fn growth_blocks(&self) -> u64 {
-        let growth = (self.live_blocks(0) / 8).min(self.tuning.commit_blocks);
-        growth.max(self.tuning.growth_blocks)
-    }
-
-    /// Whether the quota allows so many new blocks.
-    pub fn has_room_for(&self, new_blocks: u64) -> bool {
-        self.quota_with(new_blocks) <= self.quota()
-    }
-
-    /// Whether there is plenty of room for so many new blocks, so that a write need not find out how
-    /// many of its blocks are holes.
-    pub fn has_plenty_for(&self, new_blocks: u64) -> bool {
-        self.quota_with(new_blocks + self.growth_blocks() / 2) <= self.quota()
-    }
-
-    /// A write of so many blocks has found so many holes. Until then every write has counted as new, so
-    /// room is asked for in advance only if most really are.
-    pub fn note_lookup(&mut self, blocks: u64, holes: u64) {
-        self.filling += holes as i64 - (blocks - holes) as i64;
-    }
-
-    /// Whether a write that has waited since `arrival` may fill holes. `new_blocks` counts them and
-    /// those of the backlog. A write fails only on a refusal and a count that are newer than it is.
-    pub fn judge(&mut self, new_blocks: u64, arrival: Moment) -> Verdict {
-        if self.has_room_for(new_blocks) {
-            let is_near = !self.has_plenty_for(new_blocks);
-            if is_near && self.filling > 0 && self.time() >= self.ask_after {
-                self.want_growth(new_blocks);
-            }
-            Verdict::Yes
-        } else if self.segments.session().volume().is_overcounted() {
-            Verdict::Wait
-        } else if self.refused_at < arrival.max(self.counted.end) {
-            self.want_growth(new_blocks);
-            Verdict::Wait
-        } else if self.counted.start < self.uncertain_at.min(arrival) {
-            self.wants_count = true;
-            Verdict::Wait
-        } else {
-            Verdict::Full
-        }
-    }
-
-    /// A change has begun that fills at most so many holes, or that makes some.
-    pub fn note_change(&mut self, new_blocks: u64, is_trim: bool) {
-        self.new_blocks += new_blocks;
-        if new_blocks > 0 || is_trim {
-            self.uncertain_at = self.moment();
-        }
-    }
-
-    fn want_growth(&mut self, new_blocks: u64) {
-        // A volume that is being filled doubles its room, so that it outlasts a manager's restart.
-        // That is only a wish, or a few hundred empty volumes would take a small cluster's space.
-        let doubled =
-            u64::from(self.filling > 0) * self.live_blocks(0).min(self.tuning.commit_blocks);
-        let [needed, wished] = [self.part_blocks, doubled.max(self.growth_blocks())]
-            .map(|ahead| self.quota_with(new_blocks + ahead));
-        self.want(needed, wished);
-    }
-
-    fn want(&mut self, needed: u64, wished: u64) {
-        let (old_needed, old_wished) = self.wanted_room.unwrap_or_default();
-        self.wanted_room = Some((needed.max(old_needed), wished.max(old_wished).max(needed)));
-    }
-
-    /// Whether there is a petition for room to send.
-    pub fn wants_room(&self) -> bool {
-        (self.wanted_room).is_some_and(|(_, wished)| wished > self.quota())
-    }
-
-    /// The petition for room, which is sent now.
-    pub fn take_petition(&mut self) -> Asking {
-        let (needed, wished) = self.wanted_room.take().expect("room is wanted");
-        self.ask_after = self.time() + self.tuning.patience;
-        Asking {
-            needed,
-            wished,
-            quota: self.quota(),
-            sent_at: self.moment(),
-        }
+        min_cleaning_parts(self.parts(self.quota.live_blocks(0)))
     }
 
     /// A manager has answered this petition. Says whether it has given anything.
     pub fn note_answer(&mut self, asking: Asking) -> bool {
-        let has_risen = self.quota() > asking.quota;
-        if has_risen {
+        let answer = self.quota.note_answer(asking);
+        if answer == Answer::Raised {
             self.index_halvings = 0;
-            self.ask_after = self.time();
-            self.filling = 0;
-        } else if self.quota() < asking.needed {
-            self.refused_at = asking.sent_at;
+        } else if answer == Answer::Refused {
             let has_pins = self.segments.session().volume().kept_through().is_some();
             self.is_exhausted = self.is_starving && has_pins;
             if self.is_starving && !has_pins && !mutant!(believes_index_size) {
@@ -438,7 +172,7 @@ impl Space {
             }
         }
         self.is_starving = false;
-        has_risen
+        answer == Answer::Raised
     }
 
     /// The free parts, less those that the commit in flight may still take.
@@ -446,7 +180,7 @@ impl Space {
         let free = (self.segments.free_parts()).saturating_sub(load.active.parts - begun_parts);
         let ceiling = (self.committing.as_ref()).and_then(|commit| commit.ceiling_parts);
         let promised = ceiling.map_or(0, |ceiling| ceiling + load.active.parts);
-        free.min(self.quota().saturating_sub(promised))
+        free.min(self.quota.parts().saturating_sub(promised))
     }
 
     /// What the holder's next pack and commit take, and then a closer's.
@@ -504,15 +238,16 @@ impl Space {
         let volume = self.segments.session().volume();
         let log_blocks = volume.log.quota_bytes / BLOCK_BYTES as u64;
         let log_parts = log_blocks * volume.code.log().data() as u64 / self.part_blocks;
-        let parts = (self.quota() / 256).min(log_parts * 2 / 5).max(1);
+        let parts = (self.quota.parts() / 256).min(log_parts * 2 / 5).max(1);
         self.tuning.pack_blocks.min(parts * self.part_blocks)
     }
 
     /// The most that one cleaning copies. Room that is kept free cannot hold garbage, which makes each
     /// copy gain less, but a commit of few copies is mostly overhead.
     fn copy_parts(&self) -> u64 {
-        let taken = self.parts(self.live_blocks(0)) + self.parts_for_pins(0);
-        let spare = (self.quota()).saturating_sub(taken.saturating_add(self.usage.index_parts));
+        let taken = self.parts(self.quota.live_blocks(0)) + self.quota.parts_for_pins(0);
+        let spare = (self.quota.parts())
+            .saturating_sub(taken.saturating_add(self.quota.usage().index_parts));
         (spare / 8)
             .min(self.parts(self.tuning.cleaning_blocks))
             .max(self.cleaners_parts() + 2)
@@ -531,9 +266,12 @@ impl Space {
     /// Whether a commit could much change the volume's size on disk. Only a commit gives trimmed space
     /// back, and tells the manager how full the servers are.
     pub fn is_much_changed(&self, load: &Load) -> bool {
-        let trimmed = load.active.trimmed_blocks.min(self.usage.live_blocks);
+        let trimmed = load
+            .active
+            .trimmed_blocks
+            .min(self.quota.usage().live_blocks);
         let changed = (load.active.written_blocks + trimmed).max(load.active.runs / 2);
-        self.tuning.is_much(changed, self.usage.live_blocks)
+        self.tuning.is_much(changed, self.quota.usage().live_blocks)
     }
 
     /// When a commit should begin for the sake of space, and what it should do. `is_starved` says that
@@ -551,7 +289,7 @@ impl Space {
 
         // Counts and cleanings take turns, so that neither keeps the other waiting.
         let has_counted = last.effort == Effort::Count && !last.has_more;
-        if self.wants_count && !(has_counted && cleaning == Some(Time::ZERO)) {
+        if self.quota.wants_count() && !(has_counted && cleaning == Some(Time::ZERO)) {
             return Some((Time::ZERO, Effort::Count));
         }
         if self.owes_space() && !(last.was_futile && cleaning.is_some()) {
@@ -578,10 +316,10 @@ impl Space {
     /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
     /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
     pub fn note_starvation(&mut self) {
-        if self.last.was_futile && self.time() >= self.ask_after {
+        if self.last.was_futile && self.quota.may_ask() {
             self.is_starving = true;
-            let needed = self.quota() + self.target_room();
-            self.want(needed, needed);
+            let needed = self.quota.parts() + self.target_room();
+            self.quota.want(needed, needed);
         }
     }
 
@@ -616,12 +354,12 @@ impl Space {
 
         let free_parts = self.segments.free_parts();
         let index_parts = self.index_parts(load.active.runs);
-        let taken = self.quota().saturating_sub(free_parts)
+        let taken = self.quota.parts().saturating_sub(free_parts)
             + self.parts_of_copies(load, effort.copied_blocks());
+        self.quota.begin_commit(effort);
         self.committing = Some(Committing {
             effort,
-            began: (self.moment(), self.time()),
-            new_blocks: std::mem::take(&mut self.new_blocks) + effort.copied_blocks(),
+            began: self.time(),
             free_parts,
             ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
             copied_parts: cleaning.allowed_parts,
@@ -671,29 +409,30 @@ impl Space {
             .parts(self.tuning.cleaning_blocks / 16)
             .min(volume.inherited_parts());
         let (blocks, quota) = self.fit_copies(batch, load, other_blocks, other_parts);
-        if quota > self.quota() && self.time() >= self.ask_after {
-            self.want(quota, quota);
+        if quota > self.quota.parts() && self.quota.may_ask() {
+            self.quota.want(quota, quota);
         }
         blocks
     }
 
     /// The same for a renewal, for which room is only wished.
     fn plan_renewal(&mut self, load: &Load, other_blocks: u64, other_parts: u64) -> u64 {
-        if !self.usage.is_renewal_due
+        if !self.quota.usage().is_renewal_due
             || self.segments.session().credentials().demands.clean
             || self.time() < self.renew_after
         {
             return 0;
         }
-        let batch = self.parts((self.tuning.cleaning_blocks / 16).min(self.usage.live_blocks / 8));
+        let batch =
+            self.parts((self.tuning.cleaning_blocks / 16).min(self.quota.usage().live_blocks / 8));
         let (blocks, quota) = self.fit_copies(
             batch,
             load,
-            other_blocks + self.growth_blocks(),
+            other_blocks + self.quota.growth_blocks(),
             other_parts,
         );
-        if self.time() >= self.ask_after {
-            self.want(0, quota);
+        if self.quota.may_ask() {
+            self.quota.want(0, quota);
         }
         blocks
     }
@@ -708,15 +447,19 @@ impl Space {
     ) -> (u64, u64) {
         let batch = parts.max(1) * self.part_blocks;
         let lacking_parts = |blocks| {
-            let for_ever = self.quota_with(other_blocks + blocks);
+            let for_ever = self.quota.quota_with(other_blocks + blocks);
             let for_now = self.parts_of_copies(load, blocks) + other_parts + self.cleaners_parts();
-            (for_ever.saturating_sub(self.quota())).max(for_now.saturating_sub(self.room(load)))
+            (for_ever.saturating_sub(self.quota.parts()))
+                .max(for_now.saturating_sub(self.room(load)))
         };
 
         let halves = std::iter::successors(Some(batch), |blocks| Some(blocks / 2));
         let mut sizes = halves.take_while(|&blocks| blocks >= self.part_blocks);
         let blocks = sizes.find(|&blocks| lacking_parts(blocks) == 0);
-        (blocks.unwrap_or(0), self.quota() + lacking_parts(batch))
+        (
+            blocks.unwrap_or(0),
+            self.quota.parts() + lacking_parts(batch),
+        )
     }
 
     /// What copying so many blocks adds to a commit.
@@ -777,7 +520,7 @@ impl Space {
 
         // The time that the manager then takes is left out, since it may be away.
         if commit.copied_parts > 0 {
-            let took = (now - commit.began.1).min(10 * self.tuning.patience);
+            let took = (now - commit.began).min(10 * self.tuning.patience);
             self.time_per_part = took.div_f64(commit.copied_parts as f64);
         }
     }
@@ -787,38 +530,14 @@ impl Space {
         let commit = self.committing.take().expect("a commit is in flight");
         if matches!(commit.effort, Effort::Copy(_))
             && usage.is_renewal_due
-            && usage.unpinned_blocks <= self.usage.unpinned_blocks
+            && usage.unpinned_blocks <= self.quota.usage().unpinned_blocks
         {
             self.renew_after = self.time() + self.tuning.patience;
         }
-        self.usage = usage;
         if let Some(pace) = &commit.pace {
             self.is_guest_fast = pace.used(load.active.written_blocks) > 0.5;
         }
-        self.filling = 0;
-        let volume = self.segments.session().volume();
-        if volume.kept_through() == Some(volume.view.mark) {
-            // What has begun as an overwrite has become a new block.
-            self.note_change(
-                load.active.written_blocks.saturating_sub(self.new_blocks),
-                false,
-            );
-        }
-        if commit.effort == Effort::Count && !commit.has_more {
-            self.counted = commit.began.0..self.moment();
-            self.wants_count = false;
-        }
-
-        // Only now is the number of live blocks not swollen by overwrites.
-        let (plenty, pinned) = (
-            2 * self.quota_for(usage.unpinned_blocks),
-            volume.pinned_parts(),
-        );
-        let is_cramped =
-            commit.effort == Effort::Clean && plenty > self.quota().saturating_sub(pinned) / 8 * 9;
-        if is_cramped && self.time() >= self.ask_after {
-            self.want(0, pinned + plenty);
-        }
+        (self.quota).end_commit(load, usage, commit.effort, commit.has_more);
 
         let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts;
         self.last = LastCommit {
