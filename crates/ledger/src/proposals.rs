@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use stonework_map::{LostMembers, Position, Proposal, Signed, Term, Verified, Volume};
+use stonework_map::{Incarnation, LostMembers, Position, Proposal, Signed, Term, Verified, Volume};
 use stonework_mutant::mutant;
 use stonework_task::{Round, Session};
 use stonework_wire::{Body, Priority, Reply};
@@ -52,16 +52,23 @@ pub enum Relearned {
     Nothing,
 }
 
-/// Asks q members of the log of the session's record, who from then on refuse lower terms.
+/// Asks q members of the log of the session's record, who from then on refuse lower terms, and give this
+/// one to no process but `to`.
 /// `lost` are the members that are lost by now, which no record may have been able to say.
 /// `legacy` says that the next record may have been signed by a release in which 2f+1 members sufficed for any log.
-pub async fn relearn(session: &Session, term: Term, lost: LostMembers, legacy: bool) -> Relearned {
+pub async fn relearn(
+    session: &Session,
+    term: Term,
+    to: Incarnation,
+    lost: LostMembers,
+    legacy: bool,
+) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
-    let mut round = ask_log(session, Body::Promise { term });
+    let mut round = ask_log(session, Body::Promise { term, to });
     mutant!(relearns_from_group => round = {
         let mut round = session.round(Priority::Guest);
         for seat in &session.credentials().groups[0].members {
-            round.send(seat.endpoint.server, Body::Promise { term }, Bytes::new());
+            round.send(seat.endpoint.server, Body::Promise { term, to }, Bytes::new());
         }
         round
     });

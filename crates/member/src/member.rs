@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stonework_map::{
-    Ancestor, Group, GroupId, Mark, MemberReport, Misbehaviour, NodeKey, Orders, Proposal,
-    PublicKey, Record, SegmentId, Signed, Term, Verified, Volume, VolumeId, VolumeStatus,
+    Ancestor, Group, GroupId, Incarnation, Mark, MemberReport, Misbehaviour, NodeKey, Orders,
+    Proposal, PublicKey, Record, SegmentId, Signed, Term, Verified, Volume, VolumeId, VolumeStatus,
 };
 use stonework_mutant::mutant;
 use stonework_seal::Column;
@@ -430,7 +430,7 @@ impl State {
                 Ok(Answer::Now(Reply::Records(records.into())))
             }
             Body::Records => Err(call.turn_away(has_shown)),
-            Body::Promise { term } => self.promise(&call, term),
+            Body::Promise { term, to } => self.promise(&call, term, to),
             Body::Shared { log: named, ask } => {
                 let is_detached =
                     attachment.is_some_and(|it| call.volume.grants.fenced.contains(&it));
@@ -567,9 +567,11 @@ impl State {
         Ok(Answer::OnceDurable(Reply::Done))
     }
 
-    fn promise(&self, call: &Call, term: Term) -> Result<Answer, Refusal> {
+    fn promise(&self, call: &Call, term: Term, to: Incarnation) -> Result<Answer, Refusal> {
         call.require_manager()?;
-        self.host.standing.promise(term);
+        if !(self.host.standing).promise_to(to, term, call.volume.log.term()) {
+            return Err(Refusal::Conflict);
+        }
         let proposal = self.host.records.proposal(call.volume.id);
         let seat = (self.host.standing.server()).and_then(|it| call.volume.log.seat_of(it));
         Ok(Answer::OnceDurable(Reply::Newest {

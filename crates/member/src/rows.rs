@@ -17,7 +17,7 @@ pub const DAMAGED_PARTS: u8 = 128;
 /// The kinds of row. The numbers are on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
-    /// The server's one row of standing.
+    /// The server's standing, and then the process that has its promise.
     Standing = 1,
     /// The server's record of a group, by the group's id.
     Group = 2,

@@ -42,6 +42,8 @@ pub struct Standing {
     /// What all the admissions of this disk have in common, since a restored manager does not know when the
     /// disk came. It is stored with the row.
     sound_runs: RefCell<Runs>,
+    /// The last term that a manager has asked for, and the process that has got it.
+    promisee: Cell<Option<(Term, Incarnation)>>,
     admission: RefCell<Option<Admission>>,
     /// Whether the server is admitted, and its odometer, as far as those are durable. If it reported
     /// more, a crash would look like an old disk.
@@ -52,6 +54,11 @@ fn key() -> Key {
     Table::Standing.key(SERVER, 0)
 }
 
+/// A disk lacks this row until a manager asks it for a promise.
+fn promisee_key() -> Key {
+    Table::Standing.key(SERVER, 1)
+}
+
 impl Standing {
     pub fn new(context: &Context, storage: &Rc<dyn Storage>) -> Self {
         Self {
@@ -60,6 +67,7 @@ impl Standing {
             incarnation: Incarnation(context.random()),
             row: Cell::default(),
             sound_runs: RefCell::default(),
+            promisee: Cell::default(),
             admission: RefCell::default(),
             reported: Rc::default(),
         }
@@ -69,12 +77,16 @@ impl Standing {
     /// be the first batch of the run.
     pub async fn load(&self, has_unreadable_rows: bool) {
         let read = rows::read::<(Row, Runs)>(&*self.storage, key()).await;
+        let promisee = rows::read(&*self.storage, promisee_key()).await;
         let has_lost_rows = has_unreadable_rows
             || self.storage.has_lost_rows()
-            || matches!(read, Err(Unreadable::Damaged));
+            || matches!(read, Err(Unreadable::Damaged))
+            || matches!(promisee, Err(Unreadable::Damaged));
 
         let (row, sound_runs) = read.unwrap_or_default();
         self.sound_runs.replace(sound_runs);
+        self.promisee.set(promisee.ok());
+        mutant!(forgets_promisee => self.promisee.set(None));
         let odometer = Odometer {
             position: if has_lost_rows {
                 0
@@ -123,7 +135,7 @@ impl Standing {
     }
 
     /// Refuses the proposals of lower terms from now on.
-    pub fn promise(&self, term: Term) {
+    fn promise(&self, term: Term) {
         if term > self.promised() {
             self.row.update(|row| Row {
                 promised: term,
@@ -133,14 +145,42 @@ impl Standing {
         }
     }
 
+    /// Promises the term to one process of the manager, unless the term is past or another's. `log_term` is that
+    /// of the log that it asks.
+    ///
+    /// Two managers on copies of one database may draw one term. The server then gives that term up, which
+    /// its reports tell them, so that they take higher ones.
+    pub fn promise_to(&self, process: Incarnation, term: Term, log_term: Term) -> bool {
+        if term < self.promised() {
+            return false;
+        }
+        let is_given = (self.promisee.get()).is_some_and(|it| it.0 == term && it.1 != process);
+        // A manager does not ask a log that it has made, so that log's members need not know it.
+        let is_anothers = is_given && !mutant!(promises_term_twice) || log_term == term;
+        if is_anothers {
+            self.promise(Term(term.0.saturating_add(1)));
+        } else if self.promisee.replace(Some((term, process))) != Some((term, process)) {
+            self.row.update(|row| Row {
+                promised: row.promised.max(term),
+                ..row
+            });
+            self.save();
+        }
+        !is_anothers
+    }
+
     pub fn promised(&self) -> Term {
         self.row.get().promised
     }
 
-    /// Writes the row, which also mends it.
+    /// Writes the rows, which also mends them.
     pub fn save(&self) {
         let row = rows::put(key(), &(self.row.get(), &*self.sound_runs.borrow()));
-        self.storage.apply(vec![row]);
+        let promisee = match self.promisee.get() {
+            Some(it) => rows::put(promisee_key(), &it),
+            None => rows::remove(promisee_key()),
+        };
+        self.storage.apply(vec![row, promisee]);
     }
 
     /// Whether this run speaks for a log in which the server has this seat.

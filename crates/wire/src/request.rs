@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stonework_map::{
-    CatalogChange, Certificate, Digest, Epoch, Generation, Grant, Group, GroupId, LogId, Proposal,
-    Rows, SegmentId, Shape, Signed, Term, Volume, VolumeId,
+    CatalogChange, Certificate, Digest, Epoch, Generation, Grant, Group, GroupId, Incarnation,
+    LogId, Proposal, Rows, SegmentId, Shape, Signed, Term, Volume, VolumeId,
 };
 use stonework_seal::EntrySeal;
 
@@ -98,8 +98,9 @@ pub enum Body {
     },
     /// From the manager: keep this. Answered by `Done`, once it and the shown record are durable.
     Propose(Box<Signed<Proposal>>),
-    /// From a restored manager: refuse lower terms from now on. Answered by `Newest`.
-    Promise { term: Term },
+    /// From a manager that has begun a term: refuse lower terms from now on, and give this one to no other
+    /// process. Answered by `Newest`.
+    Promise { term: Term, to: Incarnation },
     /// From a client with a grant, which may also read segments and catalogs.
     Shared { log: LogId, ask: Ask },
     /// From the user or a client with a grant, while no manager answers. Answered by `Records`.

@@ -390,7 +390,13 @@ impl LyingHost {
             volume: stonework_ledger::next::delete(&volume),
         };
         let proposal = Box::new(Signed::new(proposal, &NodeKey::from_seed([0xff; 32])));
-        for body in [Body::Promise { term }, Body::Propose(proposal)] {
+        for body in [
+            Body::Promise {
+                term,
+                to: Incarnation(1),
+            },
+            Body::Propose(proposal),
+        ] {
             let members = volume.log.members.iter();
             let requests = members.map(|seat| (seat.server, body.clone(), Bytes::new()));
             self.ask(requests, &Spread::all()).await;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
-    Accusation, Credentials, Endpoint, Generation, LostMembers, Petition, Proposal, Signed, Term,
-    Verified, Volume, VolumeId,
+    Accusation, Credentials, Endpoint, Generation, Incarnation, LostMembers, Petition, Proposal,
+    Signed, Term, Verified, Volume, VolumeId,
 };
 use stonework_task::{Driver, PetitionId, Session, Task, first};
 use stonework_volume::{Resources, Tuning};
@@ -82,6 +82,8 @@ pub struct Steward {
     tuning: Tuning,
     /// Most managers never close a log.
     resources: OnceCell<Resources>,
+    /// Tells this process from another that has drawn the same term.
+    process: OnceCell<Incarnation>,
     rounds: BTreeMap<VolumeId, Task<()>>,
     closes: BTreeMap<VolumeId, Task<()>>,
     reports: Rc<RefCell<VecDeque<StewardReport>>>,
@@ -112,7 +114,8 @@ impl Steward {
             }
             StewardCommand::Relearn(credentials, term, lost, legacy) => {
                 let id = credentials.volume.id;
-                let work = relearn(Session::new(context, credentials), term, lost, legacy);
+                let to = *self.process.get_or_init(|| Incarnation(context.random()));
+                let work = relearn(Session::new(context, credentials), term, to, lost, legacy);
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Introduce(credentials) => {
@@ -187,8 +190,14 @@ impl Steward {
     }
 }
 
-async fn relearn(session: Session, term: Term, lost: LostMembers, legacy: bool) -> StewardReport {
-    let found = ledger::relearn(&session, term, lost, legacy).await;
+async fn relearn(
+    session: Session,
+    term: Term,
+    to: Incarnation,
+    lost: LostMembers,
+    legacy: bool,
+) -> StewardReport {
+    let found = ledger::relearn(&session, term, to, lost, legacy).await;
     let (volume, revision) = (session.volume().id, session.volume().revision);
     StewardReport::Relearned {
         volume,

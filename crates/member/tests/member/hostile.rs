@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_map::{AttachmentId, Epoch, Grant, LogId, Proposal, Rows, Signed, Term};
+use stonework_map::{AttachmentId, Epoch, Grant, Incarnation, LogId, Proposal, Rows, Signed, Term};
 use stonework_wire::{Body, EntryKind, Refusal, Request};
 
 use crate::rig::*;
@@ -38,7 +38,10 @@ fn frames(rig: &mut Rig, committed: &Segment) -> Vec<Vec<u8>> {
             certificates: vec![(0, loose.certificate.clone())],
         },
         Body::Propose(Box::new(sign(Proposal { term, volume }).signed().clone())),
-        Body::Promise { term },
+        Body::Promise {
+            term,
+            to: Incarnation(1),
+        },
     ];
 
     let messages = bodies.into_iter().map(|body| (body, Bytes::new()));

@@ -1,7 +1,7 @@
 //! Records, proposals and promises.
 
 use bytes::Bytes;
-use stonework_map::{LogId, Misbehaviour, Proposal, Signed, Term};
+use stonework_map::{Incarnation, LogId, Misbehaviour, Proposal, Signed, Start, Term};
 use stonework_wire::{Body, Refusal, Reply};
 
 use crate::rig::*;
@@ -15,7 +15,14 @@ fn proposal(rig: &Rig, term: u64) -> Body {
 }
 
 fn term_of_the_kept_proposal(rig: &mut Rig, term: u64) -> Option<u64> {
-    let promised = rig.ask(0, MANAGER, Body::Promise { term: Term(term) });
+    let promised = rig.ask(
+        0,
+        MANAGER,
+        Body::Promise {
+            term: Term(term),
+            to: Incarnation(1),
+        },
+    );
     let Ok(Reply::Newest {
         volume, proposal, ..
     }) = promised
@@ -49,10 +56,56 @@ fn a_proposal_is_kept_for_a_restored_manager_and_not_acted_on() {
     assert_eq!(term_of_the_kept_proposal(&mut rig, 5), None);
 }
 
+fn ask_for_promise(rig: &mut Rig, term: u64, process: u128) -> Result<(), Refusal> {
+    let (term, to) = (Term(term), Incarnation(process));
+    rig.ask(0, MANAGER, Body::Promise { term, to }).map(drop)
+}
+
+#[test]
+fn a_term_that_two_processes_ask_for_is_given_up_even_across_a_restart() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        assert_eq!(ask_for_promise(&mut rig, 5, 1), Ok(()));
+        rig.restart(0);
+    }
+    assert_eq!(ask_for_promise(&mut rig, 5, 2), Err(Refusal::Conflict));
+    assert_eq!(rig.report(0).promised, Term(6));
+    assert_eq!(
+        rig.ask(0, MANAGER, proposal(&rig, 5)),
+        Err(Refusal::Conflict)
+    );
+    assert_eq!(ask_for_promise(&mut rig, 6, 2), Ok(()));
+}
+
+#[test]
+fn a_third_manager_does_not_free_a_term_for_a_second() {
+    let mut rig = Rig::new();
+    assert_eq!(ask_for_promise(&mut rig, 5, 1), Ok(()));
+    assert_eq!(ask_for_promise(&mut rig, 9, 3), Ok(()));
+    assert_eq!(ask_for_promise(&mut rig, 5, 2), Err(Refusal::Conflict));
+}
+
+#[test]
+fn a_log_promises_nobody_the_term_that_has_made_it() {
+    let mut rig = Rig::new();
+    rig.publish(|volume| {
+        volume.log.id = LogId(volume.revision);
+        (volume.log.members.iter_mut()).for_each(|it| it.start = Start::beginning_of(Term(5)));
+    });
+    assert_eq!(ask_for_promise(&mut rig, 5, 2), Err(Refusal::Conflict));
+    assert_eq!(ask_for_promise(&mut rig, 6, 2), Ok(()));
+}
+
 #[test]
 fn only_the_manager_proposes_or_asks_for_a_promise() {
     let mut rig = Rig::new();
-    for body in [proposal(&rig, 1), Body::Promise { term: Term(9) }] {
+    for body in [
+        proposal(&rig, 1),
+        Body::Promise {
+            term: Term(9),
+            to: Incarnation(1),
+        },
+    ] {
         assert_eq!(rig.ask(0, HOLDER, body), Err(Refusal::Unauthorized));
         assert_eq!(rig.charges(HOLDER), [Misbehaviour::Unauthorized]);
     }

@@ -1,6 +1,7 @@
 //! Two managers sign records that contradict each other.
 
 use stonework_lab_sim::{Action, NodeId, Provenance, Site, Story, World};
+use stonework_map::ServerId;
 
 /// Server 6 replaces member 5. Only the holder hears of that before the manager is restored and resumed.
 fn lose_a_replacement(story: &mut Story) -> NodeId {
@@ -70,9 +71,20 @@ fn of_two_managers_that_begin_one_after_the_other_only_one_signs() {
 }
 
 #[test]
-#[should_panic(expected = "a promise is broken: Fork")]
 fn of_two_managers_that_begin_in_one_millisecond_only_one_signs() {
     race_two_managers(World::restore_twin_manager);
+}
+
+#[test]
+fn a_member_that_restarts_knows_to_which_process_it_has_promised_a_term() {
+    race_two_managers(|world, provenance| {
+        for server in (0..6).map(ServerId) {
+            world.stop_server(server);
+            world.start_server(server);
+        }
+        world.restore_twin_manager(provenance);
+        world.heartbeats(true);
+    });
 }
 
 /// The members have reported nothing newer, and the second record has yet to reach them. So it would not help if
