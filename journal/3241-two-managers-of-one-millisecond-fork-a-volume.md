@@ -7,8 +7,7 @@ In the story one signs a commit as revision 3, and the other a notice. The judge
 
 It takes an admin who starts a second manager while the first still runs, which [MANAGER](../docs/MANAGER.md#restoring) forbids. Managers that share an etcd have one database, and each term is above the last.
 
-**Open.** The last of these is built, in the commits f7194885 to 0d2c7d1f, which the history keeps and the product lacks. They have its own entry, and pass the simulator, the mutants and the tests of restores.
-They change the data protocol, and make a manager with a slow clock wait in one more case. Neither the scripts on slow clocks nor an independent test has run on them.
+**Fixed** by the last of these, as [3261](3261-a-term-is-promised-to-one-process.md) tells.
 
 | option | why it is not enough, or not small |
 |---|---|
@@ -17,4 +16,4 @@ They change the data protocol, and make a manager with a slow clock wait in one 
 | A term gets random low bits | The numbers of volumes are multiples of the term, and must stay below 2⁵³. Two bits are left. |
 | A promise names the process, and a member gives it to only one in each term | This is the cure, since two sets of q members meet in a correct one. It changes the protocol and the servers' rows. |
 
-**Test.** `of_two_managers_that_begin_in_one_millisecond_only_one_signs`, which is expected to fail. The same steps pass if the terms differ.
+**Test.** `of_two_managers_that_begin_in_one_millisecond_only_one_signs`.

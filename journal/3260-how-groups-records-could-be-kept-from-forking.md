@@ -26,7 +26,7 @@ A write is acknowledged under A once n − f servers have taken A. The successor
 
 Treat a group's record as a volume's is treated. **A record that changes a seat is signed only after m members of the record before it have stored it as a proposal.**
 
-1. Before its first record of a group in a term, a manager asks m members for a promise, [to its process](3241-two-managers-of-one-millisecond-fork-a-volume.md). They answer with their record and their proposal.
+1. Before its first record of a group in a term, a manager asks m members for a promise, [to its process](3261-a-term-is-promised-to-one-process.md). They answer with their record and their proposal.
 2. It goes on from a newer record. Otherwise it proposes again the proposal of the highest term, and signs it, even if that joiner has died since. The next record may abandon the joiner.
 3. A proposal has a domain of its own, so nobody can show it as a record.
 
