@@ -28,7 +28,9 @@ Three more cases needed an answer.
 
 ## Tests
 
-Two stories, with the mutants `promises_term_twice` and `forgets_promisee`. The cases of the new log and of the third manager have a test of the member each, and no story.
+Three stories, with the mutants `promises_term_twice`, `forgets_promisee` and `promises_twins_log`. The case of the third manager has only a test of the member.
+
+The refusal of lower terms hid `new_log_takes_any_term`, since the overtaken manager of its story no longer learned of the new log. In that story one member now misses the second manager's request, and shows the way.
 
 ## What remains
 

@@ -3,7 +3,7 @@
 //! Growing the volume makes a record of which no server hears but through its proposal. A restored
 //! manager that misses that record uses its revision again, for the notice of its recovery.
 
-use stonework_lab_sim::{Action, Lie, Provenance, Site, Story};
+use stonework_lab_sim::{Action, Lie, Provenance, Site, Story, World};
 use stonework_map::ServerId;
 use stonework_volume::Role;
 
@@ -87,15 +87,18 @@ fn the_old_manager_signs_nothing_once_the_restored_one_has_asked() {
     });
 }
 
-#[test]
-fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors_log() {
+fn overtake_a_manager_while_it_relearns(start_the_second: fn(&mut World, Provenance)) {
     Story::tell(|story| {
         hold_and_back_up(story);
         let slow = story.delay(Site::Promise, 0..6, |story| story.step(Action::Restore));
         story.step(Action::Grow);
 
-        // The second restored manager moves the log to servers of which it has asked no promise.
-        story.step(Action::Restore);
+        // The second restored manager moves the log to servers of which it has asked no promise. It does not reach
+        // server 0 either, which so shows the first manager the way there.
+        story.delay(Site::Promise, [0], |story| {
+            start_the_second(&mut story.world, Provenance::Backup);
+            story.wait(1);
+        });
         story.place_logs_on(6..12);
         let holder = story.takeover();
         story.heartbeats(Story::ALL);
@@ -103,6 +106,16 @@ fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors
         story.go(slow);
         story.commit(holder);
     });
+}
+
+#[test]
+fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors_log() {
+    overtake_a_manager_while_it_relearns(World::restore_manager);
+}
+
+#[test]
+fn a_manager_signs_nothing_in_a_log_that_another_has_made_in_the_same_term() {
+    overtake_a_manager_while_it_relearns(World::restore_twin_manager);
 }
 
 #[test]
