@@ -155,9 +155,10 @@ impl Standing {
             return false;
         }
         let is_given = (self.promisee.get()).is_some_and(|it| it.0 == term && it.1 != process);
+        mutant!(promises_term_twice => let is_given = false);
         // A manager does not ask a log that it has made, so that log's members need not know it.
-        let is_anothers = is_given && !mutant!(promises_term_twice)
-            || log_term == term && !mutant!(promises_twins_log);
+        let has_made_log = log_term == term && !mutant!(promises_twins_log);
+        let is_anothers = is_given || has_made_log;
         if is_anothers {
             self.promise(Term(term.0.saturating_add(1)));
         } else if self.promisee.replace(Some((term, process))) != Some((term, process)) {
