@@ -60,7 +60,7 @@ Where the time went in the four quieter runs, beside the staller:
 - **Longer runs have far longer tails.** The main load's writes had a p99.9 of 73 ms beside the staller in runs of 6 s.
 - **Encryption's cost on the main load is below the noise,** which is about a tenth. So these runs do not show that it is under 3%; [the cipher's own time](3100-volumes-are-encrypted-where-bytes-meet-servers.md) suggests 0.6%.
 - **Streams seem to pay more than the tenth that we allow.** In the quieter runs, fresh reads are 18% slower and first writes 13%, though overwrites are not. Reads are decrypted on the volume's worker. Two runs of 4 s are few, and the builds differ in more than the cipher.
-- **Sharers on hot blocks have 0.62 of their former rate, where we wanted 0.7.** The build lacks 99c7f243, which stops readers from closing healthy logs, and [gained much on a busy machine](3020-a-shared-write-announces-itself.md). All six runs missed `hot`'s own bound on the rounds of a read.
+- **Sharers on hot blocks have 0.62 of their former rate, where we wanted 0.7.** The build lacks 99c7f243, which stops readers from closing healthy logs, and [gained much on a busy machine](3020-a-shared-write-announces-itself.md). All six runs missed `hot`'s own bound on the rounds of a read. [With it they have 0.82](3460-a-fleets-faults-after-the-window-and-the-watch.md).
 
 ## Not measured
 
