@@ -4,6 +4,7 @@ pub mod backlog;
 pub mod budget;
 pub mod litter;
 pub mod log_book;
+pub mod log_change;
 pub mod shared;
 pub mod tenure;
 pub mod throttle;

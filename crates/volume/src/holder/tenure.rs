@@ -8,13 +8,13 @@ use std::rc::Rc;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use stonework_log::FenceCheck;
-use stonework_map::{Afterwards, Mark, Petition};
+use stonework_map::Afterwards;
 use stonework_mutant::mutant;
 use stonework_task::{Signal, Time, first};
 
 use crate::committing::commit::Committer;
 use crate::holder::backlog::Piece;
+use crate::holder::log_change::LogChange;
 use crate::holder::shared::Shared;
 use crate::holder::throttle::Throttle;
 use crate::reading::reader::Reader;
@@ -30,17 +30,11 @@ pub struct Tenure {
     writer: RefCell<Writer>,
     space: RefCell<Space>,
     throttle: RefCell<Throttle>,
-    fence: RefCell<FenceCheck>,
+    log_change: LogChange,
     /// Is notified when changes have begun, or have come further.
     progress: Signal,
     /// Is notified when the manager has answered about room, or a commit has landed.
     decided: Signal,
-    /// The mark of the commit in flight, if that leaves the log, and what follows it.
-    leaving: Cell<Option<(Mark, Afterwards)>>,
-    /// Whether that commit has been sent to the manager, and so may have landed.
-    may_have_left: Cell<bool>,
-    /// Whether the last attempt to leave the log found no manager.
-    has_stayed: Cell<bool>,
     /// The number of the last commit, and the highest number that a caller wants committed.
     committed: Cell<u64>,
     wanted: Cell<u64>,
@@ -61,12 +55,9 @@ impl Tenure {
             shared: shared.clone(),
             space: Space::new(&committer, usage).into(),
             throttle: Throttle::new(shared).into(),
-            fence: FenceCheck::new(shared.session(), writer.log()).into(),
+            log_change: LogChange::new(shared, writer.log()),
             progress: Signal::default(),
             decided: Signal::default(),
-            leaving: Cell::new(None),
-            may_have_left: Cell::new(false),
-            has_stayed: Cell::new(false),
             committed: Cell::new(writer.book().last_number()),
             wanted: Cell::new(0),
             began_commit_at: Cell::new(None),
@@ -80,17 +71,14 @@ impl Tenure {
         self.shared.manager.is_current(self.committer.generation)
     }
 
-    /// Whether a request may begin. Nobody fences a log that its holder leaves, so a fence check would
-    /// not notice a takeover of the next one. Reads do go on while such a commit is being stored, which
-    /// takes for ever if more than f servers are down.
+    /// Whether a request may begin.
     pub fn may_serve(&self) -> bool {
-        self.is_current() && (!self.may_have_left.get() || mutant!(reads_during_move))
+        self.is_current() && self.log_change.may_read()
     }
 
     /// Whether the generation has ended with the holder's own release.
     pub fn is_released(&self) -> bool {
-        let mark = self.shared.session().newest().view.mark;
-        matches!(self.leaving.get(), Some((own, Afterwards::Release)) if own == mark)
+        self.log_change.is_released()
     }
 
     /// Gives the changes that are not acknowledged back to the backlog. The tenure must not run again.
@@ -118,7 +106,7 @@ impl Tenure {
         if mutant!(no_fence_check) {
             return read.await;
         }
-        let check = self.fence.borrow().check();
+        let check = self.log_change.check_fence();
         futures::future::join(check, read).await.1
     }
 
@@ -190,7 +178,7 @@ impl Tenure {
 
     /// Begins a pack, unless nothing may begin.
     pub fn pack(&self) {
-        if self.leaving.get().is_none() {
+        if self.log_change.may_write() {
             self.throttle.borrow().pack(&mut self.writer.borrow_mut());
             self.shared.work.notify();
         }
@@ -226,9 +214,7 @@ impl Tenure {
             let news = first(shared.work.next(), shared.session().changed().next());
             let woken = first(self.withdraw_held_write(), news);
 
-            // A write above a commit that leaves the log would be left behind in it.
-            let may_begin = self.leaving.get().is_none() || mutant!(writes_during_move);
-            let due = may_begin.then(|| {
+            let due = self.log_change.may_write().then(|| {
                 let (writer, space) = (&mut self.writer.borrow_mut(), &mut self.space.borrow_mut());
                 self.throttle.borrow_mut().advance(writer, space)
             });
@@ -319,8 +305,8 @@ impl Tenure {
         if self.shared.may_release.get() {
             return Ok((Afterwards::Release, Effort::Drop));
         }
-        if demands.retire == Some(writer.log().id) {
-            return Ok((Afterwards::NewLog, Effort::None));
+        if let Some(afterwards) = self.log_change.demanded(writer.log()) {
+            return Ok((afterwards, Effort::None));
         }
 
         if credentials.lacks_pins() {
@@ -386,10 +372,7 @@ impl Tenure {
         };
         let draft = committer.draft(number, afterwards);
         self.began_commit_at.set(Some(shared.now()));
-        if afterwards != Afterwards::Continue {
-            self.leaving.set(Some((draft.mark, afterwards)));
-            mutant!(stops_reading_early => self.may_have_left.set(true));
-        }
+        self.log_change.begin(&draft);
         shared.work.notify();
 
         let prepare = async {
@@ -411,16 +394,11 @@ impl Tenure {
         let parts: usize = own.map(|line| line.shape.parts()).sum();
 
         let before_petition = async |afterwards: &mut Afterwards| {
-            if *afterwards == Afterwards::NewLog && self.should_stay().await {
-                *afterwards = Afterwards::Continue;
-                self.leaving.set(None);
-                shared.work.notify();
-            }
+            self.log_change.before_petition(afterwards).await;
             self.writer.borrow_mut().note_petition(number);
-            self.may_have_left.set(self.leaving.get().is_some());
         };
         committer.land(draft, prepared, before_petition).await;
-        let has_new_log = matches!(self.leaving.get(), Some((_, Afterwards::NewLog)));
+        let has_new_log = self.log_change.is_for_new_log();
         shared.count(|counters| {
             counters.commits += 1;
             counters.commit_parts += parts as u64;
@@ -430,7 +408,7 @@ impl Tenure {
         if !self.is_current() {
             return pending().await;
         }
-        self.retire(number);
+        self.log_change.end(number, &mut self.writer.borrow_mut());
 
         let usage = committer.index.usage().await;
         (self.space.borrow_mut()).end_commit(&self.writer.borrow().load(), usage);
@@ -438,36 +416,6 @@ impl Tenure {
         self.committed.set(number);
         self.decided.notify();
         shared.work.notify();
-    }
-
-    /// Whether a commit that was to leave the log should keep it, since the guest would wait until a
-    /// manager is back. The next attempt follows that manager's answer, and does not ask, so a manager
-    /// that is merely slow gets its way. One that has restarted takes the demand back until it can make records.
-    async fn should_stay(&self) -> bool {
-        if self.may_have_left.get() || self.has_stayed.take() || mutant!(leaves_without_manager) {
-            return false;
-        }
-        let manager = &self.shared.manager;
-        let answer = manager.ask(Petition::Refresh);
-        let answer = self
-            .shared
-            .context()
-            .timeout(manager.tuning().patience, answer);
-        self.has_stayed.set(answer.await != Some(true));
-        self.has_stayed.get() || manager.session().credentials().demands.retire.is_none()
-    }
-
-    /// The session has the record of the commit with this number.
-    fn retire(&self, number: u64) {
-        let session = self.shared.session();
-        let log = &session.volume().log;
-        self.writer.borrow_mut().retire(number, log);
-        if self.leaving.take().is_some() {
-            self.may_have_left.set(false);
-            self.fence.replace(FenceCheck::new(session, log));
-            self.shared.interrupt.notify();
-        }
-        self.shared.work.notify();
     }
 
     async fn ask_for_room<Never>(&self) -> Never {
