@@ -9,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use stonework_control::{Attachments, ManagerClient, RefusalKind, Serving};
+use stonework_volume::Error;
 
 use crate::attachment::Attachment;
 use crate::mutex::lock;
@@ -33,8 +34,8 @@ impl Watch {
         attachment: &Attachment,
         found: stonework_control::Attachment,
     ) -> io::Result<()> {
-        lock(&self.found).push(found);
         let mut open = lock(&self.open);
+        lock(&self.found).push(found);
         if open.is_empty() {
             let (watch, manager) = (self.clone(), uplink.client());
             let thread = thread::Builder::new().name("watcher".into());
@@ -48,16 +49,16 @@ impl Watch {
     fn run(&self, mut manager: ManagerClient) {
         let mut seen = 0;
         loop {
-            let open = {
+            let (open, found) = {
                 let mut open = lock(&self.open);
                 open.retain(|attachment| attachment.ended().is_none());
-                open.clone()
+                (open.clone(), std::mem::take(&mut *lock(&self.found)))
             };
             if open.is_empty() {
                 return;
             }
 
-            for found in std::mem::take(&mut *lock(&self.found)) {
+            for found in found {
                 manager.remember(found);
                 seen = 0;
             }
@@ -73,6 +74,7 @@ impl Watch {
             match manager.watch(seen, &serving.collect::<Vec<_>>(), POLL_WAIT) {
                 Ok(listed) => {
                     seen = listed.digest;
+                    end_refused(&open, &listed);
                     self.follow(&listed);
                 }
                 Err(error) => {
@@ -86,13 +88,25 @@ impl Watch {
         }
     }
 
-    /// The list may be older than an attachment, so only a petition's verdict ends one that it lacks.
+    /// The list may be older than an attachment, so a petition's verdict decides about one that it lacks.
     fn follow(&self, listed: &Attachments) {
         for attachment in lock(&self.open).iter() {
             match listed.list.iter().find(|it| it.id == attachment.id()) {
                 Some(listed) => attachment.follow(listed),
                 None => attachment.refresh(),
             }
+        }
+    }
+}
+
+/// These attachments are older than the list, so the manager has refused the claim of any that it lacks. A restored
+/// manager could not say so in a verdict: a petition has no proof, and may be that of a host that has yet to claim.
+fn end_refused(older: &[Attachment], listed: &Attachments) {
+    for attachment in older.iter().filter(|it| it.ended().is_none()) {
+        if listed.list.iter().all(|it| it.id != attachment.id()) {
+            let name = attachment.name();
+            tracing::warn!(volume = name, "volume {name} is no longer attached here");
+            attachment.end(Error::Fenced);
         }
     }
 }

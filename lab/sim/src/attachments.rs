@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{self as control, AttachmentId};
-use stonework_map::{Access, Credentials, NodeKey};
+use stonework_map::{Access, Credentials, Declined, NodeKey};
 
 use crate::{NodeId, World, keys};
 
@@ -120,6 +120,18 @@ impl World {
     /// What the leader would tell the attachment's host now.
     pub(crate) fn credentials_of(&self, id: AttachmentId) -> Option<Credentials> {
         self.manager()?.credentials_of(id)
+    }
+
+    /// A real host ends an attachment as soon as its claim is refused. These go on until they would wait for the
+    /// manager, so that only the servers can stop them before that.
+    pub(crate) fn meaning_of(&self, declined: Declined, host: NodeId) -> Declined {
+        let id = self.nodes.get(&host).and_then(|node| node.attachment);
+        match declined {
+            Declined::Deferred if id.is_some_and(|id| self.attachment(id).is_refused) => {
+                Declined::Detached
+            }
+            other => other,
+        }
     }
 
     /// Has the host claim its attachment, unless that has been refused before.

@@ -284,7 +284,6 @@ fn a_member_that_has_come_and_gone_since_the_back_up_discards_its_shard() {
 }
 
 #[test]
-#[should_panic(expected = "Stall: a call has the outcome None")]
 fn a_detached_holder_whose_claim_is_refused_gets_an_error() {
     Story::tell(|story| {
         let holder = story.world.join(Role::Holder).expect("a manager is up");
