@@ -8,7 +8,7 @@ mod journal;
 mod mutants;
 mod packages;
 mod python;
-mod release_0_1;
+mod releases;
 mod stages;
 
 use std::path::{Path, PathBuf};
@@ -218,15 +218,17 @@ fn build_tests() -> Result<Command> {
     // The lab's tests start the product's binary. Building the tests with it lets both share one
     // set of features. Cargo skips a test whose features are off unless the test is named, so
     // naming these proves that they are on.
-    run(&mut cargo(
-        "build --workspace --bins --examples --tests --test end_to_end --test cross_check",
-    ))?;
+    releases::build_beside(|| {
+        run(&mut cargo(
+            "build --workspace --bins --examples --tests --test end_to_end --test cross_check",
+        ))
+    })?;
     packages::unpack_pacemaker()?;
     let cores = std::thread::available_parallelism()?.get();
     let mut tests = cargo("test --workspace --no-fail-fast");
     tests
         .env("RUST_TEST_THREADS", cores.min(MAX_CLUSTERS).to_string())
-        .env("STONEWORK_OLD_BINARY", release_0_1::build()?)
+        .envs(releases::environment())
         .env("STONEWORK_POSTGRESQL", packages::postgresql()?)
         .env("STONEWORK_CSI_SANITY", csi::sanity()?)
         .env("STONEWORK_SCHEMATHESIS", python::schemathesis()?)
@@ -244,7 +246,7 @@ fn script(arguments: &str) -> Command {
     python
         .arg("-B")
         .args(arguments.split(' '))
-        .env("STONEWORK_OLD_BINARY", release_0_1::program())
+        .envs(releases::environment())
         .env("STONEWORK_PACEMAKER", packages::pacemaker())
         .env("PATH", path);
     python
