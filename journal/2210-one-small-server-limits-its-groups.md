@@ -6,7 +6,7 @@
 
 **Cause.** A quota must fit every member, and only a server with less than half the others' size is written past.
 
-**Open.** The manager hears the same from a liar as from a correct server with that disk. Writing past a correct one uses up its groups' margin: one more dead server then stops all overwrites, as `a_server_that_was_always_smaller_is_believed_even_after_an_absurd_claim` forbids.
-Another threshold only moves the liar. A cure needs a size that the server does not choose, such as one that an admin states when it joins. That was not built.
+**It stayed open at first.** The manager hears the same from a liar as from a correct server with that disk. Writing past a correct one uses up its groups' margin: one more dead server then stops all overwrites, as `a_server_that_was_always_smaller_is_believed_even_after_an_absurd_claim` forbids.
+Another threshold only moves the liar. A cure needs a size that the server does not choose, such as one that an admin states when it joins. [`server set-size` does that](3420-the-default-code-follows-the-cluster.md).
 
-**Test.** `a_server_that_has_always_claimed_half_a_disk_does_not_halve_the_cluster`, expected to fail. It passes with equal disks.
+**Test.** `a_server_that_has_always_claimed_half_a_disk_does_not_halve_the_cluster`, in which the admin states the size.

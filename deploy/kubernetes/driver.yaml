@@ -12,8 +12,6 @@ metadata:
   name: stonework
 provisioner: csi.stonework
 allowVolumeExpansion: true
-parameters:
-  code: "4+2"
 ---
 apiVersion: snapshot.storage.k8s.io/v1
 kind: VolumeSnapshotClass

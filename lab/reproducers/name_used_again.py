@@ -52,21 +52,21 @@ with Cluster() as c:
             c.kill(server)
         c.wait(lambda: [it["name"] for it in json.loads(c.sh("server", "list", "--json")) if it["up"]] == SERVERS)
     # The back-up then has every group that a small volume on these servers may get.
-    c.sh("volume", "create", "wide", "--size", "64G")
-    c.volume("v", "16M")
+    c.sh("volume", "create", "wide", "--size", "64G", "--code", "4+2")
+    c.volume("v", "16M", "--code", "4+2")
     old = json.loads(c.sh("volume", "show", "v", "--json"))["id"]
     back_up("backup")
     for server in SERVERS * IS_LATE:
         c.kill(server)
     c.sh("volume", "delete", "v", "--force", "--wait", 0)
     if IS_LATE:
-        assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", check=False), "a name is used again before its deletion is confirmed"
+        assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", "--code", "4+2", check=False), "a name is used again before its deletion is confirmed"
         restore("first")
         for server in NEW_SERVERS:
             c.start(server)
         c.wait(lambda: "makes changes again" in c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key", check=False))
         c.wait(lambda: count_up() == len(NEW_SERVERS))
-    c.sh("volume", "create", "v", "--size", "16M")
+    c.sh("volume", "create", "v", "--size", "16M", "--code", "4+2")
     uri = c.attach("v", 0, "--wait", 60)
     Nbd(uri).write(0, b"A" * 4096)
     new = json.loads(c.sh("volume", "show", "v", "--json"))["id"]

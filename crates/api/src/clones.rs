@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use stonework_control::message::AdminRequest;
-use stonework_control::{Placement, RefusalKind, SnapshotName, SnapshotState};
+use stonework_control::{CodeChoice, Placement, RefusalKind, SnapshotName, SnapshotState};
 
 use crate::caller::{Caller, reply};
 use crate::error::{Error, Result};
@@ -33,6 +33,7 @@ pub(crate) async fn clone_volume(
                 grow_to_bytes: new.grow_to_bytes.unwrap_or(0),
                 limits: new.limits.into(),
                 is_plain: new.encrypted == Some(false),
+                code: CodeChoice::for_clone(new.code),
             },
         };
         make(&caller, (new.name.clone(), new.encrypted), request).await

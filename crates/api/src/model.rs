@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use stonework_control as control;
 use stonework_map::{self as map, Access, Code};
 use utoipa::ToSchema;
+use utoipa::openapi::schema::SchemaType;
 use utoipa::openapi::{ObjectBuilder, Type};
 
 /// The body of every error.
@@ -41,7 +42,23 @@ fn code() -> ObjectBuilder {
     ObjectBuilder::new()
         .schema_type(Type::String)
         .enum_values(Some(Code::ALL.map(String::from)))
-        .description(Some("The erasure code. The first is the default."))
+        .description(Some("The erasure code."))
+}
+
+fn code_of_new_volume() -> ObjectBuilder {
+    optional_code("The erasure code. The default follows the cluster's failure domains.")
+}
+
+fn code_of_clone() -> ObjectBuilder {
+    optional_code("The erasure code of the clone's own blocks. The default is its source's.")
+}
+
+fn optional_code(description: &str) -> ObjectBuilder {
+    let codes = Code::ALL.map(|it| Some(String::from(it)));
+    ObjectBuilder::new()
+        .schema_type(SchemaType::from_iter([Type::String, Type::Null]))
+        .enum_values(Some(codes.into_iter().chain([None])))
+        .description(Some(description))
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -53,9 +70,9 @@ pub struct NewVolume {
     /// A whole number of blocks.
     #[schema(minimum = 4096, multiple_of = 4096)]
     pub size_bytes: u64,
-    #[serde(default)]
-    #[schema(schema_with = code)]
-    pub code: Code,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(schema_with = code_of_new_volume)]
+    pub code: Option<Code>,
     /// A power of two. A write is atomic for each block.
     #[schema(minimum = 4096, maximum = 65536, default = 4096)]
     pub block_bytes: Option<u32>,
@@ -79,6 +96,9 @@ pub struct NewClone {
     pub name: String,
     /// One of the source's snapshots. By default, the clone is of the source as it is now.
     pub snapshot: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(schema_with = code_of_clone)]
+    pub code: Option<Code>,
     /// As for a new volume.
     pub near: Option<String>,
     /// As for a new volume.

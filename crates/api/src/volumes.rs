@@ -4,7 +4,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use stonework_control::message::AdminRequest;
-use stonework_control::{Placement, Refusal, RefusalKind, Selection, VolumeSpec, VolumeView};
+use stonework_control::{
+    CodeChoice, Placement, Refusal, RefusalKind, Selection, VolumeSpec, VolumeView,
+};
 use stonework_map::{BLOCK_BYTES, VolumeId};
 use utoipa::IntoParams;
 
@@ -58,13 +60,14 @@ pub(crate) async fn create_volume(
         name: new.name.clone(),
         size_bytes: new.size_bytes,
         block_bytes: new.block_bytes.unwrap_or(BLOCK_BYTES as u32),
-        code: new.code,
+        code: new.code.unwrap_or_default(),
     };
     let placement = Placement {
         near: new.near,
         grow_to_bytes: new.grow_to_bytes.unwrap_or(0),
         limits: new.limits.into(),
         is_plain: new.encrypted == Some(false),
+        code: CodeChoice::for_new_volume(new.code),
     };
     make(
         &caller,

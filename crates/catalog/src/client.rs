@@ -124,7 +124,8 @@ impl Catalogs {
                 // A correct server that answers others will answer this too, however long its queue.
                 let open = (sources.iter().zip(&has_failed))
                     .filter(|&(&(_, server), &failed)| !failed && context.is_answering(server));
-                if open.count() <= session.volume().code.faults() {
+                let credentials = session.credentials();
+                if open.count() <= credentials.group(group).map_or(0, |it| it.code.faults()) {
                     return Err(Unavailable);
                 }
                 due = context.now() + TIMEOUT;

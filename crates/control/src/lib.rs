@@ -71,8 +71,8 @@ pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret}
 pub use traffic::{RequestStats, Traffic};
 pub use units::{BadAmount, NewSize, Rate, Size};
 pub use view::{
-    AttachmentView, NodeView, ParentView, Placement, Role, ServerState, ServerView, VolumeSpec,
-    VolumeView,
+    AttachmentView, CodeChoice, NodeView, ParentView, Placement, Role, ServerState, ServerView,
+    VolumeSpec, VolumeView,
 };
 pub use volume_usage::{Available, VolumeIo, VolumeLoad, VolumeUsage};
 pub use waiting::Waiting;

@@ -19,7 +19,7 @@ pub struct VolumeSpec {
     pub size_bytes: u64,
     /// A power of two, from 4 to 64 KiB.
     pub block_bytes: u32,
-    /// How its blocks are coded.
+    /// How its blocks are coded, unless [`Placement::code`] says otherwise.
     pub code: Code,
 }
 
@@ -36,14 +36,45 @@ pub struct Placement {
     pub limits: Limits,
     /// The volume is not encrypted. Only an admin may ask for that.
     pub is_plain: bool,
+    /// Which code it gets.
+    pub code: CodeChoice,
+}
+
+/// Which code a new volume gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CodeChoice {
+    /// That of its [`VolumeSpec`], or of the snapshot that it is cloned from.
+    #[default]
+    Implied,
+    /// The one that the manager finds best for the cluster.
+    ClusterDefault,
+    /// This one.
+    Named(Code),
+}
+
+impl CodeChoice {
+    /// The code that a user has named, or else the cluster's default.
+    pub fn for_new_volume(named: Option<Code>) -> Self {
+        named.map_or(Self::ClusterDefault, |_| Self::Implied)
+    }
+
+    /// The code that a user has named, or else the snapshot's.
+    pub fn for_clone(named: Option<Code>) -> Self {
+        named.map_or(Self::Implied, Self::Named)
+    }
 }
 
 /// The manager stores a hash of each API request's bytes with its idempotency key, and a request may be
-/// repeated after an upgrade. So `is_plain` shares the byte that says whether there is a `near`, and a
-/// request that leaves it unset has the bytes of the releases without it.
+/// repeated after an upgrade. So `is_plain` and `code` share the byte that says whether there is a `near`,
+/// and a request that leaves them unset has the bytes of the releases without them.
 impl BorshSerialize for Placement {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&[u8::from(self.near.is_some()) | u8::from(self.is_plain) << 1])?;
+        let flags = u8::from(self.near.is_some()) | u8::from(self.is_plain) << 1;
+        match self.code {
+            CodeChoice::Implied => writer.write_all(&[flags])?,
+            CodeChoice::ClusterDefault => writer.write_all(&[flags | 1 << 2])?,
+            CodeChoice::Named(code) => BorshSerialize::serialize(&(flags | 2 << 2, code), writer)?,
+        }
         if let Some(near) = &self.near {
             BorshSerialize::serialize(near, writer)?;
         }
@@ -53,8 +84,12 @@ impl BorshSerialize for Placement {
 
 impl BorshDeserialize for Placement {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let flags @ 0..4 = u8::deserialize_reader(reader)? else {
-            return Err(io::ErrorKind::InvalidData.into());
+        let flags = u8::deserialize_reader(reader)?;
+        let code = match flags >> 2 {
+            0 => CodeChoice::Implied,
+            1 => CodeChoice::ClusterDefault,
+            2 => CodeChoice::Named(Code::deserialize_reader(reader)?),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
         };
         let near = (flags & 1 != 0).then(|| String::deserialize_reader(reader));
         Ok(Self {
@@ -62,6 +97,7 @@ impl BorshDeserialize for Placement {
             grow_to_bytes: u64::deserialize_reader(reader)?,
             limits: Limits::deserialize_reader(reader)?,
             is_plain: flags & 2 != 0,
+            code,
         })
     }
 }

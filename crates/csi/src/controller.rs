@@ -70,9 +70,9 @@ fn template(parameters: &HashMap<String, String>) -> Result<NewVolume> {
     for (key, value) in parameters {
         match key.as_str() {
             "code" => {
-                volume.code = value.parse().map_err(|it| {
+                volume.code = Some(value.parse().map_err(|it| {
                     Status::invalid_argument(format!("the parameter `code` is wrong: {it}"))
-                })?;
+                })?);
             }
             _ if key.starts_with("csi.storage.k8s.io/") => {}
             _ => {
@@ -191,7 +191,7 @@ impl Controller {
         let mut block_bytes = None;
         if let Some(old) = found(self.volume(name))? {
             let fits = size_in(range, old.size_bytes, old.block_bytes).ok() == Some(old.size_bytes);
-            if !fits || old.parent.is_some() || old.code != template.code {
+            if !fits || old.parent.is_some() || template.code.is_some_and(|it| it != old.code) {
                 return Err(Status::already_exists(format!(
                     "{name} exists, with another size, code or source"
                 )));

@@ -1,7 +1,7 @@
 //! The records that begin with a pinned commit: a clone's first, and a rollback.
 
 use stonework_map::{
-    Ancestor, Ancestry, Commit, Incarnation, Limits, LogId, Pin, PinId, Share, View, Volume,
+    Ancestor, Ancestry, Code, Commit, Incarnation, Limits, LogId, Pin, PinId, Share, View, Volume,
     VolumeId, WrappedKey,
 };
 use stonework_mutant::mutant;
@@ -28,7 +28,7 @@ pub fn clone_of(
     parent: &Volume,
     pin: &Pin,
     (id, name, key): (VolumeId, String, Option<WrappedKey>),
-    shares: Vec<Share>,
+    (code, shares): (Code, Vec<Share>),
     plan: impl FnOnce(&Volume) -> LogPlan,
 ) -> Volume {
     let ancestors = ancestors_of(parent, pin);
@@ -38,6 +38,7 @@ pub fn clone_of(
         keys: inherited_keys.chain(key).collect(),
         id,
         name,
+        code,
         shares,
         log: LogPlan::default().into_log(0),
         size_bytes: pin.size_bytes,

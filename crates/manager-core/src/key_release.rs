@@ -42,7 +42,7 @@ impl KeysAwait {
         let has_told = |group: GroupId| {
             let told = members(registry.group(group))
                 .filter(|&it| recovery.has_told_revocations(registry, liveness, it));
-            told.count() >= record.code.data()
+            told.count() >= registry.group(group).code.data()
         };
         if !record.groups().into_iter().any(has_told) && !mutant!(keys_before_revocations) {
             return Some(Self::Revocations);

@@ -160,7 +160,12 @@ fn idempotency_key(bearer: &BearerRequest) -> u128 {
         let bytes = bearer.secret.derive(&(&bearer.idempotency_key, request));
         u128::from(u64::from_le_bytes(bytes.as_chunks().0[0]))
     };
-    half(None) << 64 | half(Some(&bearer.request))
+    // A request that names no code may be the repeat of one to a release whose default was fixed.
+    let mut request = bearer.request.clone();
+    if let AdminRequest::PlaceVolume(_, placement) = &mut request {
+        placement.code = Default::default();
+    }
+    half(None) << 64 | half(Some(&request))
 }
 
 /// A caller takes a final refusal, or "done already", for the end of its request, and may go on to use the
@@ -408,6 +413,7 @@ impl TenantRights<'_> {
             grow_to_bytes,
             limits,
             is_plain,
+            code: _,
         } = placement;
         self.check_own(name)?;
         if *is_plain && !mutant!(tenant_chooses_plain) {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use stonework_map::Code;
+
 /// The default of [`Settings::shards_per_server`]. One shard is then under a tenth of a server's
 /// data.
 pub const SHARDS_PER_SERVER: usize = 12;
@@ -19,6 +21,7 @@ pub struct Settings {
     pub max_down: Option<usize>,
     pub moves_per_server: usize,
     pub max_provisioned_percent: Option<u32>,
+    pub default_code: Option<Code>,
     /// In a small cluster, a server of the usual size joins no new group once it has this many
     /// shards under one code. Only a simulation changes it.
     pub shards_per_server: usize,

@@ -313,6 +313,7 @@ fn start(
         max_down: None,
         moves_per_server: given.moves_per_server,
         max_provisioned_percent: None,
+        default_code: None,
         shards_per_server: given.shards_per_server,
         reviews_per_tick: given.reviews_per_tick,
     };

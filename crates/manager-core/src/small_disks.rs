@@ -6,10 +6,11 @@
 //! that each have less than half the disk of every other. Their groups write past them, as they would past
 //! dead ones, and are degraded until the planner has moved the shards.
 //!
-//! A server that has always been somewhat smaller than the others cannot be told from a liar, and takes
-//! nothing that the cluster ever had. One that *shrinks* does. So the groups also write past at most f
-//! servers that have lost an eighth of their size, and are that much smaller than every other, until an
-//! admin accepts their size. If more than f have shrunk, one of them is correct, and all are believed.
+//! A server that has always been somewhat smaller than the others cannot be told from a liar by what it says.
+//! So its size is what an admin has stated, or else the most that it has claimed, and it has *shrunk* if it
+//! claims an eighth less. The groups also write past at most f servers that have shrunk, and are that much
+//! smaller than every other, until an admin accepts their size. If more than f have shrunk, one of them is
+//! correct, and all are believed.
 //!
 //! The f are counted in the whole cluster, and not in each group. Otherwise groups with one small member
 //! would fill two of them, and stop the group that has both. Those of one failure domain count once, unless a
@@ -17,9 +18,38 @@
 
 use std::collections::BTreeSet;
 
-use stonework_map::{Group, ServerId};
+use stonework_control::{Refusal, RefusalKind, Size};
+use stonework_map::{Group, SLOT_BYTES, ServerId};
 
+use crate::audit::audit;
 use crate::registry::{Registry, ServerEntry, members};
+use crate::requests::servers::find_all;
+
+/// No server starts with less.
+const MIN_SIZE_BYTES: u64 = 16 << 20;
+
+/// A store keeps about a 24th of its disk for its journal, and a small store at least so much.
+const JOURNAL_FRACTION: u64 = 24;
+const MIN_JOURNAL_BYTES: u64 = 3 << 20;
+
+/// An admin says how much disk each of these servers has been given.
+pub(crate) fn state_size(
+    registry: &mut Registry,
+    names: &[String],
+    size_bytes: u64,
+) -> Result<(), Refusal> {
+    if size_bytes < MIN_SIZE_BYTES {
+        let message = format!("no server is as small as {}", Size(size_bytes));
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("give a unit, as in 3.6T"));
+    }
+    let journal_bytes = (size_bytes / JOURNAL_FRACTION).max(MIN_JOURNAL_BYTES);
+    for id in find_all(registry, names)? {
+        let server = registry.server_name(id);
+        audit!(INFO, server, size_bytes, "stated a server's size");
+        registry.expect_slots(id, (size_bytes - journal_bytes) / SLOT_BYTES);
+    }
+    Ok(())
+}
 
 /// Whether the server's groups may be promised more than it has.
 pub(crate) fn is_undersized(registry: &Registry, server: ServerId) -> bool {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use stonework_api::ApiConfig;
 use stonework_control::{ConfigError, beside, read_toml, units};
-use stonework_map::PublicKey;
+use stonework_map::{Code, PublicKey};
 use stonework_observe::MetricsToken;
 
 use crate::web::WebConfig;
@@ -50,6 +50,9 @@ pub struct Config {
     /// there is none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_provisioned_percent: Option<u32>,
+    /// The code of a volume whose creator names none. By default it follows the failure domains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub default_code: Option<Code>,
     /// Keeps the state in etcd, which several managers can share, and not in `data_dir`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd: Option<EtcdConfig>,
@@ -139,6 +142,7 @@ impl Config {
             max_down: None,
             moves_per_server: default_moves_per_server(),
             max_provisioned_percent: None,
+            default_code: None,
             etcd: None,
             metrics: None,
             metrics_token_file: None,

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Args;
 use stonework_control::units::parse_seconds;
-use stonework_control::{ManagerClient, Size, SnapshotName, VolumeView};
+use stonework_control::{CodeChoice, ManagerClient, Size, SnapshotName, VolumeView};
+use stonework_map::Code;
 
 use crate::admin::Admin;
 use crate::output::say;
@@ -23,6 +24,10 @@ pub struct CloneArguments {
     pub source: SnapshotName,
     /// The new volume's name
     name: String,
+    /// The erasure code of what the clone writes, and of all its blocks once it is flattened
+    /// [default: the snapshot's]
+    #[arg(long)]
+    code: Option<Code>,
     #[command(flatten)]
     placement: PlacementArguments,
 }
@@ -55,9 +60,11 @@ pub fn clone(admin: &Admin, manager: &mut ManagerClient, arguments: CloneArgumen
     let CloneArguments {
         source,
         name,
+        code,
         placement,
     } = arguments;
-    let clone = manager.clone_volume(&source.volume, &source.snapshot, &name, placement.into())?;
+    let placement = placement.with(CodeChoice::for_clone(code));
+    let clone = manager.clone_volume(&source.volume, &source.snapshot, &name, placement)?;
     admin.print(&clone, |it| {
         say!("cloned {source} to {name}: {}", volume::describe(it))
     })

@@ -82,6 +82,16 @@ enum Command {
         #[arg(long, visible_alias = "rack")]
         domain: String,
     },
+    /// State how much disk servers have been given. One that alone claims much less then counts as
+    /// faulty, and its groups write past it
+    SetSize {
+        /// The servers
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// The size of each one's file system as `df -h` shows it, or its `store.capacity_bytes`
+        #[arg(long)]
+        size: Size,
+    },
     /// Forget a server that has been drained or replaced, once every client has heard of that. The
     /// server then destroys its key
     Remove {
@@ -154,6 +164,24 @@ pub fn run(
                     say!("{} is in the failure domain {}", server.name, server.domain);
                 }
                 say!("`stonework status --wait-ok 10m` waits for any data that has to move");
+            })
+        }
+        Command::SetSize { names, size } => {
+            manager.state_size(&names, size.0)?;
+            let mut servers = manager.list_servers()?;
+            servers.retain(|it| names.contains(&it.name));
+            admin.print(&servers, |servers| {
+                for server in servers {
+                    let claimed = Size(server.used_bytes.saturating_add(server.free_bytes));
+                    match server.up {
+                        true => say!(
+                            "{} should have {size}, and claims {}",
+                            server.name,
+                            claimed.rounded()
+                        ),
+                        false => say!("{} should have {size}, and is down", server.name),
+                    }
+                }
             })
         }
         Command::Remove { name, force, wait } => {

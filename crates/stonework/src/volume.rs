@@ -9,8 +9,8 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
-    AttachmentView, Error, ManagerClient, NewSize, NodeView, Placement, Refusal, RefusalKind, Role,
-    ShutOut, Size, VolumeSpec, VolumeView, Waiting,
+    AttachmentView, CodeChoice, Error, ManagerClient, NewSize, NodeView, Placement, Refusal,
+    RefusalKind, Role, ShutOut, Size, VolumeSpec, VolumeView, Waiting,
 };
 use stonework_gateway::guest_uri;
 use stonework_map::{Access, Code, Limits};
@@ -43,9 +43,9 @@ enum Command {
         #[arg(long)]
         size: Size,
         /// The erasure code, m+2f: each block is stored on m+2f servers, of which any m can recover
-        /// it and up to f may lie
-        #[arg(long, default_value = "4+2")]
-        code: Code,
+        /// it and up to f may lie [default: 4+2, or 8+4 from 13 failure domains, or 16+4 from 21]
+        #[arg(long)]
+        code: Option<Code>,
         /// From 4K to 64K. A write is atomic for each block. Larger blocks save no space
         #[arg(long, value_name = "SIZE", default_value = "4K")]
         block_size: Size,
@@ -169,13 +169,14 @@ pub struct PlacementArguments {
     no_encryption: bool,
 }
 
-impl From<PlacementArguments> for Placement {
-    fn from(arguments: PlacementArguments) -> Self {
-        Self {
-            near: arguments.near,
-            grow_to_bytes: arguments.grow_to.map_or(0, |size| size.0),
-            limits: arguments.limits.over(Limits::default()),
-            is_plain: arguments.no_encryption,
+impl PlacementArguments {
+    pub fn with(self, code: CodeChoice) -> Placement {
+        Placement {
+            near: self.near,
+            grow_to_bytes: self.grow_to.map_or(0, |size| size.0),
+            limits: self.limits.over(Limits::default()),
+            is_plain: self.no_encryption,
+            code,
         }
     }
 }
@@ -270,9 +271,10 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
                 name,
                 size_bytes: size.0,
                 block_bytes,
-                code,
+                code: code.unwrap_or_default(),
             };
-            let volume = manager.place_volume(spec, placement.into())?;
+            let placement = placement.with(CodeChoice::for_new_volume(code));
+            let volume = manager.place_volume(spec, placement)?;
             admin.print(&volume, |volume| {
                 say!("created {}: {}", volume.name, describe(volume))
             })

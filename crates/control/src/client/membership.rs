@@ -57,6 +57,14 @@ impl ManagerClient {
             .map(drop)
     }
 
+    /// Says how much disk each of these servers has been given. One that alone claims much less is then
+    /// taken to be faulty, and does not limit its groups.
+    pub fn state_size(&mut self, names: &[String], size_bytes: u64) -> Result<(), Error> {
+        let names = names.to_vec();
+        self.admin(AdminRequest::StateSize { names, size_bytes })
+            .map(drop)
+    }
+
     /// Keeps these servers from being replaced for so long, unless their groups are in danger. A time
     /// of 0 ends that.
     pub fn set_maintenance(&mut self, names: &[String], seconds: u64) -> Result<(), Error> {

@@ -14,6 +14,7 @@ use crate::requests::{
     attachments, clones, keys, maintenance, nodes, reconnection, repeats, salvage, servers,
     snapshots, tenancy, tokens, volumes,
 };
+use crate::small_disks;
 
 impl Manager {
     pub(super) fn join(&mut self, key: PublicKey, name: &str, secret: &TokenSecret) -> Response {
@@ -243,6 +244,10 @@ impl Manager {
             MoveServers { names, domain } => {
                 planner.plan_soon(liveness.now());
                 return servers::set_domain(registry, &names, domain).map(done);
+            }
+            StateSize { names, size_bytes } => {
+                planner.plan_soon(liveness.now());
+                return small_disks::state_size(registry, &names, size_bytes).map(done);
             }
             SetMaintenance { names, seconds } => {
                 let now = self.wall_clock.as_secs();

@@ -10,6 +10,7 @@
 //! restart of any party has nothing to resume.
 
 mod capacity;
+pub(crate) mod default_code;
 mod joiners;
 mod moves;
 pub(crate) mod placement;

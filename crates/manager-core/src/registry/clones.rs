@@ -41,7 +41,8 @@ impl Registry {
         test: impl Fn(ServerId) -> bool,
     ) -> bool {
         let is_enough = |&(group, _): &(GroupId, _)| {
-            members(self.group(group)).filter(|&it| test(it)).count() > faults * clone.code.faults()
+            let group = self.group(group);
+            members(group).filter(|&it| test(it)).count() > faults * group.code.faults()
         };
         let mut ancestors = clone.ancestors().iter();
         ancestors.all(|it| it.catalogs.is_empty() || it.catalogs.iter().any(is_enough))

@@ -190,6 +190,11 @@ impl Registry {
         entry.peak_slots = entry.capacity.slots;
     }
 
+    /// An admin has given the server so many slots.
+    pub(crate) fn expect_slots(&mut self, id: ServerId, slots: u64) {
+        self.state.servers.edit(&id).peak_slots = slots;
+    }
+
     /// Takes a server's word on its run, and returns the admission that it calls for.
     pub(crate) fn admit(&mut self, id: ServerId, report: &MemberReport) -> Option<Admission> {
         let mut standing = self.state.servers[&id].standing.clone();

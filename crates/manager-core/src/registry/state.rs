@@ -143,7 +143,7 @@ pub(crate) struct ServerEntry {
     /// Counts the changes of its address or key.
     pub(crate) relocations: u64,
     pub(crate) capacity: Capacity,
-    /// The most slots that it has claimed since an admin last chose to keep it.
+    /// The slots that an admin last stated or accepted for it, or the most that it has claimed since.
     pub(crate) peak_slots: u64,
     pub(crate) standing: Standing,
     /// Every group that has ever named the server, which may come back on a disk of any age and

@@ -27,6 +27,8 @@ pub(crate) fn create(
     names::check_volume(&name)?;
     let parent_id = registry.find_volume_to_change(&source.volume)?;
     let pin = registry.find_snapshot(&source).map(|it| it.1.clone());
+    let parents_code = registry.volume(parent_id).code;
+    let code = volumes::chosen_code(registry, planner, &placement, parents_code);
     // The snapshot by which a volume is cloned loses its name once the clone exists.
     if let Some(id) = registry.volume_names().get(&name)
         && (pin.is_ok() || source.snapshot.starts_with(SnapshotName::FOR_CLONE_PREFIX))
@@ -40,6 +42,7 @@ pub(crate) fn create(
         let origin = entry.record.ancestry.ancestors.last();
         let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
             && entry.limits == placement.limits
+            && volumes::has_code_as_asked(&entry.record, &placement, code)
             && volumes::is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
@@ -72,7 +75,7 @@ pub(crate) fn create(
         name: name.clone(),
         size_bytes: pin.size_bytes,
         block_bytes: parent.block_bytes,
-        code: parent.code,
+        code,
     };
     let is_plain = placement.is_plain;
     let (id, shares) = volumes::place(registry, liveness, planner, &spec, placement)?;
@@ -83,7 +86,7 @@ pub(crate) fn create(
         liveness,
         quotas,
     };
-    let first = next::clone_of(&parent, &pin, (id, spec.name, key), shares, |it| {
+    let first = next::clone_of(&parent, &pin, (id, spec.name, key), (code, shares), |it| {
         placer.idle_plan(it)
     });
     audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, encrypted = !is_plain, "cloned a snapshot");

@@ -52,6 +52,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         }
         AdminRequest::RemoveServer { .. }
         | AdminRequest::MoveServers { .. }
+        | AdminRequest::StateSize { .. }
         | AdminRequest::SetMaintenance { .. }
         | AdminRequest::AddNode { .. }
         | AdminRequest::RemoveNode { .. }
@@ -114,7 +115,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | AddNode { name, .. }
         | RemoveNode { name, .. } => vec![node_named(name)],
         RenameVolume { old, new } => vec![volume_named(old), volume_named(new)],
-        MoveServers { names, .. } | SetMaintenance { names, .. } => {
+        MoveServers { names, .. } | StateSize { names, .. } | SetMaintenance { names, .. } => {
             names.iter().map(node_named).collect()
         }
         Revoke { who, .. } => {

@@ -47,7 +47,7 @@ pub(crate) fn add(
     Ok(registry.add_server(name, key, domain))
 }
 
-pub(super) fn find_all(
+pub(crate) fn find_all(
     registry: &Registry,
     names: &[String],
 ) -> Result<BTreeSet<ServerId>, Refusal> {

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec, tenant_of};
+use stonework_control::{CodeChoice, Placement, Refusal, RefusalKind, Size, VolumeSpec, tenant_of};
 use stonework_map::{
-    Generation, GroupId, Incarnation, Limits, Log, LogId, Mark, ServerId, Share, View, Volume,
-    VolumeId,
+    Code, Generation, GroupId, Incarnation, Limits, Log, LogId, Mark, ServerId, Share, View,
+    Volume, VolumeId,
 };
 
 use crate::audit::audit;
@@ -17,6 +17,7 @@ use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
 use crate::names;
 use crate::planner::Planner;
+use crate::planner::default_code::default_code;
 use crate::quotas::Quotas;
 use crate::registry::{Intent, Registry, members};
 use crate::report_limit::check_reports_have_room;
@@ -26,9 +27,10 @@ pub(crate) fn create(
     liveness: &Liveness,
     planner: &mut Planner,
     quotas: &Quotas,
-    spec: VolumeSpec,
+    mut spec: VolumeSpec,
     placement: Placement,
 ) -> Result<VolumeId, Refusal> {
+    spec.code = chosen_code(registry, planner, &placement, spec.code);
     let VolumeSpec {
         name,
         size_bytes,
@@ -44,7 +46,8 @@ pub(crate) fn create(
     if let Some(&id) = registry.volume_names().get(&name) {
         let (entry, taken) = (&registry.volumes[&id], name_is_taken(&name));
         let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
-            && (entry.record.block_bytes, entry.record.code) == (block_bytes, code)
+            && entry.record.block_bytes == block_bytes
+            && has_code_as_asked(&entry.record, &placement, code)
             && entry.record.ancestry.ancestors.is_empty()
             && is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
@@ -98,6 +101,24 @@ pub(crate) fn create(
         "created a volume"
     );
     Ok(id)
+}
+
+pub(super) fn chosen_code(
+    registry: &Registry,
+    planner: &Planner,
+    placement: &Placement,
+    implied: Code,
+) -> Code {
+    match placement.code {
+        CodeChoice::Implied => implied,
+        CodeChoice::ClusterDefault => default_code(registry, &planner.settings),
+        CodeChoice::Named(code) => code,
+    }
+}
+
+/// A request that names no code is done by a volume of any, since the cluster may have grown since.
+pub(super) fn has_code_as_asked(volume: &Volume, placement: &Placement, chosen: Code) -> bool {
+    placement.code == CodeChoice::ClusterDefault || volume.code == chosen
 }
 
 /// A request that makes no choice is done by a plain volume too. It may be the repeat of one that made that

@@ -10,12 +10,11 @@ use stonework_control::Available;
 use stonework_map::{BLOCK_BYTES, Code, ServerId};
 use stonework_volume::least_quota_parts;
 
+use crate::planner::default_code::{default_code, largest, spread_parts};
 use crate::planner::placement::FLEET_SHARDS_PER_SERVER;
 use crate::quotas::room_parts;
 use crate::registry::{Intent, Registry, members};
-
-/// No cluster has so many blocks or parts, and no product of one overflows.
-const MAX_BLOCKS: u64 = 1 << 50;
+use crate::settings::Settings;
 
 /// Guests do not fill all groups alike, and moves even the disks out only to within a tenth. So where groups
 /// differ in their servers, this fraction of the room is not counted on.
@@ -24,8 +23,9 @@ const STRANDED_FRACTION: u64 = 8;
 /// The parts that each server has left. A server that limits no group is missing.
 type Rooms = BTreeMap<ServerId, u64>;
 
-/// For the default code, and for each other code that is in use.
-pub(super) fn available(registry: &Registry, shards_per_server: usize) -> Vec<Available> {
+/// For the default code, and then for each other code that is in use.
+pub(super) fn available(registry: &Registry, settings: &Settings) -> Vec<Available> {
+    let shards_per_server = settings.shards_per_server;
     let room = |&server| Some((server, room_parts(registry, server)?));
     let rooms: Rooms = registry.servers.keys().filter_map(room).collect();
     let of_code = |code: Code| {
@@ -42,8 +42,9 @@ pub(super) fn available(registry: &Registry, shards_per_server: usize) -> Vec<Av
     };
 
     let codes = registry.all_groups().map(|group| group.code);
-    let codes = BTreeSet::from_iter(codes.chain([Code::default()]));
-    codes.into_iter().map(of_code).collect()
+    let default = default_code(registry, settings);
+    let others = BTreeSet::from_iter(codes.filter(|&it| it != default));
+    [default].into_iter().chain(others).map(of_code).collect()
 }
 
 /// Lets all groups grow alike, as quotas do, until each has a full member. Returns the parts that they take.
@@ -89,20 +90,5 @@ fn fill_new_groups(registry: &Registry, code: Code, rooms: &Rooms, max_shards: u
             *domains.entry(&entry.domain).or_default() += room_parts;
         }
     }
-    largest(|parts| {
-        let columns: u64 = domains.values().map(|&room| room.min(parts)).sum();
-        columns >= parts * code.width() as u64
-    })
-}
-
-/// The largest number that fits, or 0. Every number below one that fits must fit too.
-fn largest(fits: impl Fn(u64) -> bool) -> u64 {
-    let bits = (0..MAX_BLOCKS.ilog2()).rev().map(|bit| 1 << bit);
-    bits.fold(0, |found, bit| {
-        if fits(found | bit) {
-            found | bit
-        } else {
-            found
-        }
-    })
+    spread_parts(&Vec::from_iter(domains.into_values()), code)
 }

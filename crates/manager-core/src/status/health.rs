@@ -89,7 +89,6 @@ impl<'a> HealthReport<'a> {
         let gateways_up =
             gateways().filter(|(name, _)| self.views.watchers.is_up(name, self.liveness.now()));
         let volumes = self.views.volume_loads();
-        let shards_per_server = self.views.planner.settings.shards_per_server;
         Overview {
             status: self.status(),
             servers: self.views.servers(),
@@ -103,7 +102,7 @@ impl<'a> HealthReport<'a> {
             usage: (self.registry.kept_volumes().iter())
                 .map(|&id| usage::usage_of(self.registry.volume(id)))
                 .sum(),
-            available: available(self.registry, shards_per_server),
+            available: available(self.registry, &self.views.planner.settings),
             busiest_volumes: usage::busiest(&volumes),
             largest_volumes: usage::largest(&volumes),
             volumes,
@@ -566,7 +565,7 @@ impl<'a> HealthReport<'a> {
             }
             if small_disks::awaits_acceptance(self.registry, id) {
                 notes.push(format!(
-                    "{name} claims a smaller disk than it had, and its groups may outgrow it; if that is \
+                    "{name} claims a smaller disk than it had or was stated to have, and its groups may outgrow it; if that is \
                      meant, accept its size with `stonework server drain {name} --cancel`"
                 ));
             }

@@ -1,5 +1,6 @@
 //! What a server can do to the cluster's room by what it reports.
 
+use stonework_control::message::AdminRequest;
 use stonework_volume::Error;
 
 use crate::neighbours::small_world;
@@ -55,12 +56,15 @@ fn a_server_that_has_lost_shards_by_claiming_less_gets_none_back_within_the_hour
     assert!(grown <= shrunk, "the liar has got shards back");
 }
 
-/// The server may as well be correct, and have a smaller disk.
+/// Only the admin knows that the server is not correct, with a smaller disk.
 #[test]
-#[should_panic(expected = "one server has halved the cluster")]
 fn a_server_that_has_always_claimed_half_a_disk_does_not_halve_the_cluster() {
     let mut world = World::with_disks(6, 200, 8 * MIB);
     (1..6).for_each(|index| world.servers[index].usage.slots = 400);
+    claim(&mut world, 0, 200);
+    let (names, size_bytes) = (vec!["s0".into()], 30 * MIB);
+    (world.admin(AdminRequest::StateSize { names, size_bytes })).unwrap();
+    world.restart_manager();
     claim(&mut world, 0, 200);
     world.create_on(A, "v", 1024 * MIB);
 

@@ -59,6 +59,19 @@ fn a_size_that_an_admin_has_accepted_is_believed() {
 }
 
 #[test]
+fn a_server_that_has_its_stated_size_is_believed() {
+    let mut world = shrunk_to(&[240]);
+    let mut state = |size_bytes| {
+        let names = vec!["s0".into()];
+        (world.admin(AdminRequest::StateSize { names, size_bytes })).map(drop)
+    };
+    assert_eq!(state(24), Err(RefusalKind::Invalid));
+    state(u64::MAX).unwrap();
+    state(19 * MIB).unwrap();
+    assert_keeps_its_margin_when_full(world);
+}
+
+#[test]
 fn groups_that_outgrow_a_shrunk_server_are_degraded() {
     let mut world = shrunk_to(&[360]);
     for slots in [330, 300, 270, 240] {

@@ -31,9 +31,9 @@ pub struct ImportArguments {
     /// The new volume's size [default: the image's]
     #[arg(long, requires = "create")]
     size: Option<Size>,
-    /// The new volume's erasure code
-    #[arg(long, default_value = "4+2", requires = "create")]
-    code: Code,
+    /// The new volume's erasure code [default: as for `volume create`]
+    #[arg(long, requires = "create")]
+    code: Option<Code>,
     /// The new volume's block size
     #[arg(long, value_name = "SIZE", default_value = "4K", requires = "create")]
     block_size: Size,

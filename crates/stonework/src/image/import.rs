@@ -13,8 +13,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Pending, Request, Volume};
 use stonework_control::{
-    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, SnapshotName, TENANT_SEPARATOR,
-    VolumeSpec, VolumeView, name,
+    CodeChoice, ManagerClient, NodeConfig, Placement, Refusal, RefusalKind, Size, SnapshotName,
+    TENANT_SEPARATOR, VolumeSpec, VolumeView, name,
 };
 use stonework_map::{Access, Code};
 
@@ -59,8 +59,8 @@ pub struct NewVolume {
     pub size_bytes: Option<u64>,
     /// The volume's block size.
     pub block_bytes: u32,
-    /// The volume's erasure code.
-    pub code: Code,
+    /// The volume's erasure code, if it is not to be the cluster's default.
+    pub code: Option<Code>,
 }
 
 /// An import whose image has been opened and checked. It has changed nothing yet.
@@ -133,15 +133,20 @@ impl Import {
                 )
             }
         }
-        Ok(admin.create_volume(VolumeSpec {
+        let spec = VolumeSpec {
             name: match name.starts_with(UNFINISHED) {
                 true => name.clone(),
                 false => unfinished_name(name),
             },
             size_bytes,
             block_bytes,
-            code,
-        })?)
+            code: code.unwrap_or_default(),
+        };
+        let placement = Placement {
+            code: CodeChoice::for_new_volume(code),
+            ..Placement::default()
+        };
+        Ok(admin.place_volume(spec, placement)?)
     }
 
     fn check_volume(&self, admin: &mut ManagerClient, image_bytes: Option<u64>) -> Result<()> {

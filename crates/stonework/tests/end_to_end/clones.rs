@@ -146,3 +146,26 @@ fn clones_are_refused_before_a_server_has_more_than_it_can_report() {
     cluster.wait_ok();
     assert!(cluster.admin().unwrap().status().unwrap().volumes > 1000);
 }
+
+#[test]
+fn a_narrow_image_is_widened_to_the_default_code_of_a_large_cluster() {
+    let cluster = TestCluster::up("--servers 13 --size 4M");
+    let said = |words| cluster.command(words).succeeds();
+    assert!(said("volume create new --size 4M").contains("code 8+4"));
+    assert!(said("server set-size server-0 server-1 --size 1G").contains("should have 1 GiB"));
+
+    let mut image = Region::filled(&mut cluster.disk(), 0..4 * MIB);
+    run(&cluster, "snap create vol0@1");
+    assert!(said("volume clone vol0@1 narrow").contains("code 4+2"));
+    assert!(said("volume clone vol0@1 wide --code 8+4").contains("code 8+4"));
+    run(&cluster, "volume attach wide");
+    image.check(&mut cluster.open_volume("wide"));
+
+    run(&cluster, "volume flatten wide");
+    cluster.wait_ok();
+    for server in ["server-0", "server-1"] {
+        cluster.kill(server).unwrap();
+    }
+    image.check(&mut cluster.open_volume("wide"));
+    Region::filled(&mut cluster.open_volume("wide"), 0..MIB);
+}

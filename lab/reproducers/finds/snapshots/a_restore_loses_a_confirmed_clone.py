@@ -13,7 +13,7 @@ from snapshots_kit import Site, main
 def case(control: bool) -> str | None:
     data, clones = b"a" * M, [f"web{number}" for number in range(11)]
     with Site(servers=18, capacity=[64 * M] * 18) as site:
-        assert Nbd(site.volume("image", "4M")).write(0, data) == 0
+        assert Nbd(site.volume("image", "4M", "--code", "4+2")).write(0, data) == 0
         site.sh("snap", "create", "image@v1")
         site.sh("status", "--wait-ok", 30)
         site.back_up()

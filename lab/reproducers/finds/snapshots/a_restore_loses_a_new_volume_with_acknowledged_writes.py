@@ -16,7 +16,7 @@ SERVERS = 18
 def third_group() -> list[str]:
     """Equal clusters place their groups alike, so a rehearsal shows which servers the first two leave out."""
     with Site(servers=SERVERS, gateways=0, capacity=[64 * M] * SERVERS) as site:
-        site.sh("volume", "create", "web", "--size", "8M")
+        site.sh("volume", "create", "web", "--size", "8M", "--code", "4+2")
         return [server["name"] for server in site.ask("server", "list") if not server["groups"]]
 
 
@@ -28,7 +28,7 @@ def case(control: bool) -> str | None:
         site.back_up()
         if not control:
             site.pause(*away)
-        site.run("volume", "create", "web", "--size", "12M", timeout=10)
+        site.run("volume", "create", "web", "--size", "12M", "--code", "4+2", timeout=10)
         if control:
             site.sh("status", "--wait-ok", 30)
             site.pause(*away)

@@ -28,7 +28,7 @@ def case():
             time.sleep(4)
 
         def create(data):
-            assert not Nbd(c.volume("v", "4M")).write(0, data)
+            assert not Nbd(c.volume("v", "4M", "--code", "4+2")).write(0, data)
             c.sh("volume", "detach", "v")
 
         c.sh("volume", "create", "other", "--size", "4M")

@@ -22,13 +22,13 @@ IS_SNAPSHOT, ALICES, BOBS = "copy" not in sys.argv, block("Alice's", M), block("
 def case():
     with Site(servers=18, capacity=[64 * M] * 18) as c:
         used = lambda: {it["name"] for it in c.ask("server", "list") if it["groups"]}
-        c.sh("volume", "create", "first", "--size", "4M")
+        c.sh("volume", "create", "first", "--size", "4M", "--code", "4+2")
         c.wait_ok()
         c.copy_running_state("old", IS_SNAPSHOT)
         c.wait(lambda: c.run("server", "list")[0] == 0 and len(c.servers_up()) == 18)
 
         before = used()
-        assert not Nbd(c.volume("alice", "4M")).write(0, ALICES)
+        assert not Nbd(c.volume("alice", "4M", "--code", "4+2")).write(0, ALICES)
         c.sh("volume", "detach", "alice")
         c.wait_ok()
         away = used() - before
@@ -39,7 +39,7 @@ def case():
         c.copy_state("old", "mgr", IS_SNAPSHOT)
         c.start("manager")
         time.sleep(5)
-        make_bobs = lambda: Nbd(c.volume("bob", "4M")).write(0, BOBS)
+        make_bobs = lambda: Nbd(c.volume("bob", "4M", "--code", "4+2")).write(0, BOBS)
         assert IS_CONTROL or not make_bobs()
         c.resume(*away)
         time.sleep(5)
