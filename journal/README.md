@@ -478,4 +478,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3260](3260-how-groups-records-could-be-kept-from-forking.md) | How groups' records could be kept from forking |
 | [3261](3261-a-term-is-promised-to-one-process.md) | A term is promised to one process |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |
+| [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |

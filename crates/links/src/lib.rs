@@ -5,6 +5,10 @@
 //!
 //! A megabyte of columns ahead of it on a link would delay a small write by milliseconds. So each
 //! server has two links: one for `Put`s and background requests, and one for all else.
+//!
+//! A request without an answer is seldom lost. Mostly it or its answer is in a queue, and copies would fill an
+//! overloaded network until nothing else got through. So a small *reminder* goes in place of each copy, on the
+//! same link. A link keeps its order both ways, so the server can tell whether the request is really lost.
 
 mod overflow;
 mod stalled;
@@ -13,6 +17,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use stonework_map::{Misbehaviour, NodeKey, ServerId};
 use stonework_net::{Error, Event, LinkId, Links, Options};
@@ -53,6 +58,8 @@ pub struct ServerLinks {
     /// A buffer for the encoded request, without its payload.
     head: Vec<u8>,
     sent: u64,
+    /// The highest id so far. The driver's ids rise, so a request with a higher one is new.
+    highest_id: u64,
     /// What the bulk lane has given to the driver in this turn.
     bulk_received_bytes: usize,
 }
@@ -96,6 +103,7 @@ impl ServerLinks {
             probed: ServerId::default(),
             head: Vec::new(),
             sent: 0,
+            highest_id: 0,
             bulk_received_bytes: 0,
         })
     }
@@ -133,7 +141,7 @@ impl ServerLinks {
             is_busy = true;
             self.sent += 1;
             if !self.avoided.contains(&server) {
-                self.queue(driver, server, &request, now);
+                self.queue(driver, server, request, now);
             }
         }
         if is_busy && self.probe_at <= now {
@@ -196,9 +204,13 @@ impl ServerLinks {
         }
     }
 
-    fn queue(&mut self, driver: &Driver, server: ServerId, request: &Request, now: Instant) {
+    fn queue(&mut self, driver: &Driver, server: ServerId, mut request: Request, now: Instant) {
         let is_bulk =
             request.priority == Priority::Background || matches!(request.body, Body::Put { .. });
+        if request.id <= self.highest_id && driver.is_repeat(request.id) {
+            (request.body, request.payload) = (Body::Reminder, Bytes::new());
+        }
+        self.highest_id = self.highest_id.max(request.id);
 
         // The two lanes find a server that has come back at different moments. Until both have, the
         // first carries everything.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stonework_links::ServerLinks;
 use stonework_map::*;
 use stonework_net::{Event, LinkId, Links, Options};
-use stonework_task::{Driver, Session};
+use stonework_task::{Driver, Session, Task};
 use stonework_wire::*;
 
 const SERVER: ServerId = ServerId(1);
@@ -20,7 +20,21 @@ struct Rig {
     session: Session,
     /// The link of each request that the server has had.
     arrivals: Vec<LinkId>,
-    is_lying: bool,
+    /// The bodies of those requests.
+    bodies: Vec<Body>,
+    conduct: Conduct,
+    /// The requests that a slow server has in progress.
+    in_progress: Vec<(LinkId, u64)>,
+    /// What the driver's clock is ahead of the links'.
+    skipped: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    Prompt,
+    Slow,
+    Deaf,
+    Garbling,
 }
 
 impl Rig {
@@ -37,20 +51,34 @@ impl Rig {
             driver,
             server,
             arrivals: Vec::new(),
-            is_lying: false,
+            bodies: Vec::new(),
+            conduct: Conduct::Prompt,
+            in_progress: Vec::new(),
+            skipped: Duration::ZERO,
         }
     }
 
-    fn ask(&mut self, priority: Priority) {
+    fn begin(&self, priority: Priority) -> Task<()> {
         let mut round = self.session.round(priority);
-        round.send(SERVER, Body::Show, Bytes::new());
-        let task = (self.driver.context()).spawn(async move { round.count_done(1).await });
+        round.send(SERVER, Body::Show, vec![0; 1 << 20].into());
+        (self.driver.context()).spawn(async move { round.count_done(1).await })
+    }
+
+    fn ask(&mut self, priority: Priority) {
+        let task = self.begin(priority);
         self.run_until(|_| task.is_finished());
     }
 
-    fn run_until(&mut self, mut condition: impl FnMut(&Driver) -> bool) {
+    /// Has the driver's time pass until the server has had one more frame.
+    fn outwait(&mut self) {
+        let earlier = self.bodies.len();
+        self.skipped += Duration::from_secs(4);
+        self.run_until(|rig| rig.bodies.len() > earlier);
+    }
+
+    fn run_until(&mut self, mut condition: impl FnMut(&Self) -> bool) {
         let mut events = mio::Events::with_capacity(16);
-        while !condition(&self.driver) {
+        while !condition(self) {
             self.poll
                 .poll(&mut events, Some(Duration::from_millis(1)))
                 .unwrap();
@@ -59,6 +87,7 @@ impl Rig {
             }
             let now = Instant::now();
             self.links.receive(&self.driver, now);
+            self.driver.set_time(self.links.time_at(now) + self.skipped);
             self.driver.run();
             self.links.send(&self.driver, now);
             self.serve(now);
@@ -70,21 +99,34 @@ impl Rig {
             let Event::Frame { link, frame, .. } = event else {
                 continue;
             };
+            let Request { id, body, .. } = Request::decode(frame).unwrap();
             self.arrivals.push(link);
-            let mut head = if self.is_lying {
-                vec![0xff]
-            } else {
-                Vec::new()
-            };
-            let response = Response {
-                id: Request::decode(frame).unwrap().id,
-                result: Ok(Reply::Done),
-                payload: Bytes::new(),
-            };
-            let tail = response.encode(&mut head);
-            self.server.send(link, &head, tail).unwrap();
+            self.bodies.push(body.clone());
+            match (self.conduct, body) {
+                (Conduct::Deaf, _) => {}
+                _ if self.in_progress.contains(&(link, id)) => {}
+                (_, Body::Reminder) => self.respond(link, id, Err(Refusal::Lost)),
+                (Conduct::Slow, _) => self.in_progress.push((link, id)),
+                _ => self.respond(link, id, Ok(Reply::Done)),
+            }
         }
         self.server.flush(now);
+    }
+
+    fn respond(&mut self, link: LinkId, id: u64, result: Result<Reply, Refusal>) {
+        let mut head = Vec::from_iter((self.conduct == Conduct::Garbling).then_some(0xff));
+        let response = Response {
+            id,
+            result,
+            payload: Bytes::new(),
+        };
+        let tail = response.encode(&mut head);
+        self.server.send(link, &head, tail).unwrap();
+    }
+
+    /// How often the server has had a request in full.
+    fn copies(&self) -> usize {
+        self.bodies.iter().filter(|it| **it == Body::Show).count()
     }
 }
 
@@ -155,7 +197,7 @@ fn a_server_that_hangs_up_is_down_until_it_is_dialled_again() {
     let mut rig = Rig::new();
     rig.ask(Priority::Guest);
     rig.server.close_all();
-    rig.run_until(|driver| driver.context().is_down(SERVER));
+    rig.run_until(|rig| rig.driver.context().is_down(SERVER));
     rig.ask(Priority::Guest);
     assert!(!rig.driver.context().is_down(SERVER));
 }
@@ -163,13 +205,67 @@ fn a_server_that_hangs_up_is_down_until_it_is_dialled_again() {
 #[test]
 fn a_malformed_response_is_accused() {
     let mut rig = Rig::new();
-    rig.is_lying = true;
+    rig.conduct = Conduct::Garbling;
     let mut round = rig.session.round(Priority::Guest);
     round.send(SERVER, Body::Show, Bytes::new());
     let mut accusation = None;
-    rig.run_until(|driver| {
-        accusation = driver.poll_accusation();
+    rig.run_until(|rig| {
+        accusation = rig.driver.poll_accusation();
         accusation.is_some()
     });
     assert_eq!(accusation.unwrap().misbehaviour, Misbehaviour::Malformed);
+}
+
+/// The answers on the other link overtake the request, as a guest's Appends do a pack.
+#[test]
+fn a_request_that_only_waits_crosses_the_network_once() {
+    let mut rig = Rig::new();
+    rig.conduct = Conduct::Slow;
+    let pack = rig.begin(Priority::Background);
+    rig.run_until(|rig| rig.copies() == 1);
+
+    rig.conduct = Conduct::Prompt;
+    for guests in 1..=3 {
+        rig.ask(Priority::Guest);
+        rig.outwait();
+        assert_eq!(rig.copies(), 1 + guests);
+    }
+    let (link, id) = rig.in_progress.remove(0);
+    rig.respond(link, id, Ok(Reply::Done));
+    rig.run_until(|_| pack.is_finished());
+}
+
+#[test]
+fn a_request_that_is_lost_is_sent_again_once_however_many_reminders_are_answered() {
+    let mut rig = Rig::new();
+    rig.conduct = Conduct::Slow;
+    let task = rig.begin(Priority::Guest);
+    rig.run_until(|rig| rig.copies() == 1);
+    rig.outwait();
+
+    let (link, id) = rig.in_progress.remove(0);
+    (0..3).for_each(|_| rig.respond(link, id, Err(Refusal::Lost)));
+    rig.run_until(|rig| rig.copies() == 2);
+    rig.outwait();
+    rig.respond(link, id, Ok(Reply::Done));
+    rig.run_until(|_| task.is_finished());
+    assert_eq!(rig.copies(), 2);
+}
+
+#[test]
+fn a_request_that_a_link_has_swallowed_or_taken_with_it_is_sent_again() {
+    for hangs_up in [false, true] {
+        let mut rig = Rig::new();
+        rig.conduct = Conduct::Deaf;
+        let task = rig.begin(Priority::Guest);
+        rig.run_until(|rig| rig.copies() == 1);
+
+        rig.conduct = Conduct::Prompt;
+        match hangs_up {
+            true => rig.server.close_all(),
+            false => rig.outwait(),
+        }
+        rig.run_until(|_| task.is_finished());
+        assert_eq!(rig.copies(), 2);
+    }
 }

@@ -265,6 +265,9 @@ impl State {
         if let Some(shown) = &shown {
             self.take_shown(caller, id, shown)?;
         }
+        if request.body == Body::Reminder {
+            return Err(Refusal::Lost);
+        }
         let record = host.records.volume(id);
         let call = Call {
             context: host.context.clone(),
@@ -421,6 +424,7 @@ impl State {
                     share.pieces.free_litter(&call.volume, &kept).await
                 }))
             }
+            Body::Reminder => unreachable!("it needs no record"),
             Body::Propose(proposal) => self.propose(&call, *proposal),
             Body::Records
                 if call.volume.is_used_by(&caller)

@@ -35,6 +35,7 @@ mod random;
 mod read_half;
 mod record;
 mod resolver;
+mod silence;
 mod socket;
 mod sources;
 mod spinner;

@@ -38,8 +38,8 @@ pub struct Options {
     /// this long.
     pub dead_timeout: Duration,
     /// A link to a server is dialled again when frames have been meant for it for this long and
-    /// none has come back. The kernel sees nothing wrong with a connection that only trickles, or
-    /// that one end has stopped serving.
+    /// none has come back, unless its bytes are still moving. The kernel sees nothing wrong with a
+    /// connection that only trickles, or that one end has stopped serving.
     pub silent_timeout: Duration,
     /// The longest pause before a server is dialled again, while only a few are away.
     pub max_backoff: Duration,

@@ -8,6 +8,8 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+use crate::silence::Traffic;
+
 /// Room for every host to come back at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
 
@@ -98,6 +100,33 @@ fn cap_retransmission_timeout(stream: &impl AsFd) {
             length_bytes,
         )
     };
+}
+
+/// What the kernel knows of a connection's bytes.
+pub(crate) fn traffic(stream: &impl AsFd) -> io::Result<Traffic> {
+    // SAFETY: the struct has only integers, for which zeros are valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length_bytes = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is borrowed for the call, and the pointer and the length are those of `info`.
+    let outcome = unsafe {
+        libc::getsockopt(
+            stream.as_fd().as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length_bytes,
+        )
+    };
+    if outcome != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let sent_bytes = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans);
+    Ok(Traffic {
+        delivered_bytes: info.tcpi_bytes_acked,
+        waiting_bytes: sent_bytes.saturating_sub(info.tcpi_bytes_acked)
+            + u64::from(info.tcpi_notsent_bytes),
+        received_bytes: info.tcpi_bytes_received,
+    })
 }
 
 pub(crate) fn no_address(name: &str) -> io::Error {

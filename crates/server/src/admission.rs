@@ -53,6 +53,7 @@ pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
         | Body::Append { .. }
         | Body::Confirm { .. }
         | Body::Current { .. }
+        | Body::Reminder
         | Body::Put { .. } => SMALL_BYTES,
         // All the leaves between the first and the last are read.
         Body::Get { rows, .. } => {

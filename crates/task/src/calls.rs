@@ -65,6 +65,10 @@ struct Call {
     is_refused: bool,
     /// Whether the last transmission showed the session's records.
     has_shown: bool,
+    /// Whether the server has said anything since the last transmission.
+    is_heard: bool,
+    /// Whether the last transmission followed one that the server may still answer.
+    is_repeat: bool,
 }
 
 impl Call {
@@ -87,12 +91,15 @@ impl Call {
             refusals: 0,
             is_refused: false,
             has_shown: false,
+            is_heard: false,
+            is_repeat: false,
         }
     }
 
     fn transmit(&mut self, id: u64, now: Time) -> (ServerId, Request) {
         let (volume, revision, shown) = self.inbox.session.envelope(self.server);
         self.due = now + doubled(FIRST_RESEND, self.silences, LONGEST_RESEND);
+        self.is_repeat = self.sent_at.is_some() && !std::mem::take(&mut self.is_heard);
         self.sent_at.get_or_insert(now);
         self.is_refused = false;
         self.has_shown = shown.is_some();
@@ -209,6 +216,10 @@ impl Calls {
         self.waiting.contains_key(&id)
     }
 
+    pub fn is_repeat(&self, id: u64) -> bool {
+        self.waiting.get(&id).is_some_and(|call| call.is_repeat)
+    }
+
     pub fn is_answering(&self, server: ServerId, now: Time) -> bool {
         (self.replies.get(&server)).is_some_and(|replies| replies.are_recent(now))
     }
@@ -251,6 +262,14 @@ impl Calls {
             let answer = call.answer(response.result, response.payload);
             return call.inbox.deliver(answer, Some((call.body, call.payload)));
         };
+        // The request is sent again once, however many reminders the server answers.
+        if refusal == Refusal::Lost {
+            if call.is_repeat && !std::mem::replace(&mut call.is_heard, true) {
+                self.unsent.push_back(call.transmit(response.id, now));
+            }
+            return;
+        }
+        call.is_heard = true;
         if std::mem::replace(&mut call.is_refused, true) {
             return;
         }

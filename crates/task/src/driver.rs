@@ -141,6 +141,12 @@ impl Driver {
         self.context.0.calls.borrow().is_waiting(request)
     }
 
+    /// Whether the request with this id has just been sent again, though its server may still answer an earlier
+    /// copy. A [reminder](stonework_wire::Body::Reminder) will then do in its place.
+    pub fn is_repeat(&self, request: u64) -> bool {
+        self.context.0.calls.borrow().is_repeat(request)
+    }
+
     /// How to reach a server that a request is for.
     pub fn endpoint(&self, server: ServerId) -> Option<std::cell::Ref<'_, Endpoint>> {
         std::cell::Ref::filter_map(self.context.0.endpoints.borrow(), |all| all.get(server)).ok()

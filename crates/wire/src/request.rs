@@ -121,13 +121,16 @@ pub enum Body {
     /// From a client with a grant: does the commit of this record have all that the member knows of? Answered
     /// by `Done`, if the member speaks for its log, and has no entry and no later record or proposal.
     Current { revision: u64 },
+    /// From anyone, under the id of a request that has had no answer, and in place of its copy. It is dropped
+    /// while that request is in progress on the same link, and otherwise refused as `Lost`.
+    Reminder,
 }
 
 impl Body {
     /// The name in metrics.
     pub fn label(&self) -> &'static str {
         match self {
-            Self::Show | Self::Records => "show",
+            Self::Show | Self::Records | Self::Reminder => "show",
             Self::Append { .. } => "append",
             Self::Confirm { .. } | Self::Current { .. } => "confirm",
             Self::List { .. } | Self::DropEntries { .. } | Self::FreeLitter { .. } => "list",

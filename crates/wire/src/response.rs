@@ -97,6 +97,8 @@ pub enum Refusal {
     NeedsClose,
     /// The sender's key has been revoked.
     Revoked,
+    /// The request of which the server is reminded is not in progress. Any answer to it has come before this one.
+    Lost,
 }
 
 impl Response {

@@ -137,7 +137,7 @@ impl Event {
                     },
                     Body::DropEntries { .. } => Site::DropEntries,
                     Body::Records => Site::Learn,
-                    Body::Show | Body::FreeLitter { .. } => return None,
+                    Body::Show | Body::FreeLitter { .. } | Body::Reminder => return None,
                 };
                 Some((site, (*from, request.id)))
             }
