@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{
-    Accusation, Admission, BadRecord, Group, MemberReport, Orders, PublicKey, ServerId, Signed,
-    Volume, VolumeId, VolumeStatus,
+    Accusation, Admission, BadRecord, Ballot, Group, MemberReport, Orders, PublicKey, ServerId,
+    Signed, Volume, VolumeId, VolumeStatus,
 };
 
 use crate::{Enrolment, RefusalKind, Revocation};
@@ -116,6 +116,8 @@ pub struct ManagerCommands {
     pub enrolment: Option<Box<Signed<Enrolment>>>,
     /// Whether the next report may have [only the changes](HeartbeatReport::dropped_volumes).
     pub takes_changes: bool,
+    /// See [`Orders::ballots`].
+    pub ballots: Vec<Ballot>,
 }
 
 /// Takes out of a server's reports what the manager has already.
@@ -168,11 +170,13 @@ impl ManagerCommands {
     pub fn take_orders(&mut self, manager: &PublicKey) -> Result<Orders, BadRecord> {
         let groups = self.groups.drain(..).map(|group| group.verify(manager));
         let volumes = self.volumes.drain(..).map(|volume| volume.verify(manager));
+        let ballots = self.ballots.drain(..).map(|ballot| ballot.verify(manager));
         Ok(Orders {
             groups: groups.collect::<Result<_, _>>()?,
             volumes: volumes.collect::<Result<_, _>>()?,
             admission: self.admission.clone(),
             rebuild_bytes_per_second: self.rebuild_bytes_per_second,
+            ballots: ballots.collect::<Result<_, _>>()?,
         })
     }
 }

@@ -9,6 +9,7 @@
 mod admission;
 mod barriers;
 mod clones;
+mod group_change;
 mod introduction;
 pub mod next;
 mod proposals;
@@ -17,6 +18,7 @@ mod sharing;
 
 pub use admission::Standing;
 pub use barriers::BarrierBook;
+pub use group_change::GroupChange;
 pub use introduction::introduce;
 pub use proposals::{Relearned, propose, relearn};
 pub use replacement::{

@@ -249,6 +249,7 @@ impl Heartbeats {
             revocations: registry.revocations_after(session.revoked_through),
             scrub: (registry.servers[&server].scrubbed.0 < scrub).then_some(scrub),
             rebuild_bytes_per_second: registry.meta.rebuild_bytes_per_second,
+            ballots: registry.ballots_for(server),
             ..ManagerCommands::default()
         };
 

@@ -6,6 +6,7 @@
 //! and a database, and [`Simulated`] drives them for a simulator.
 
 mod audit;
+mod ballots;
 mod claims;
 mod confirmation;
 mod deletions;

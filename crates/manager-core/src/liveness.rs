@@ -338,8 +338,8 @@ impl Liveness {
             >= group.code.quorum()
     }
 
-    /// Whether m members have reported, and have nothing newer than the state. An old copy of the state
-    /// would otherwise sign a second record of the group under a revision that is taken.
+    /// Whether m members have reported, and have nothing newer than the state. Only then are they asked for
+    /// [ballots](crate::ballots).
     ///
     /// A blank disk has nothing newer either, though its server may have left the group long ago. So unless the
     /// logs of the group's volumes have told which epoch those name, 2f+1 of the m must remember the group.
@@ -347,17 +347,29 @@ impl Liveness {
     /// A group without volumes has nothing to lose. Unless it is frozen, it may do with fewer if an admin has
     /// given up all the others.
     pub(crate) fn vouches_for(&self, registry: &Registry, group: &Group) -> bool {
+        self.some_vouch_for(registry, group, |_| true)
+    }
+
+    /// The same of the members that pass the test.
+    pub(crate) fn some_vouch_for(
+        &self,
+        registry: &Registry,
+        group: &Group,
+        counts: impl Fn(ServerId) -> bool,
+    ) -> bool {
         let volumes = &registry.volumes_in(group.id).live;
         let is_checked = !volumes.is_empty() && registry.unchecked().is_disjoint(volumes);
-        let agreeing =
-            || members(group).filter(|&it| self[it].is_up() && self[it].ahead_in.is_empty());
+        let agrees =
+            |&it: &ServerId| self[it].is_up() && self[it].ahead_in.is_empty() && counts(it);
+        let agreeing = || members(group).filter(agrees);
         let remembering = agreeing().filter(|&it| self.remembers(registry, it, group));
         let mut shares = volumes
             .iter()
             .filter_map(|&id| registry.volume(id).share(group.id));
         let gone = members(group).filter(|&it| self.is_gone(registry, it));
         let remembering = remembering.count();
-        let is_vouched = agreeing().count() >= group.code.data()
+        let is_vouched = agreeing().count() + usize::from(mutant!(few_vouchers))
+            >= group.code.data()
             && (is_checked || remembering > 2 * group.code.faults());
         let is_empty = volumes.is_empty() && !registry.is_frozen(group.id);
         (is_vouched || is_empty && remembering + gone.count() == group.code.width())

@@ -190,7 +190,8 @@ impl Quotas {
     }
 
     fn promised_parts(&self, registry: &Registry, server: ServerId) -> u64 {
-        let quotas = (registry.groups_of(server)).map(|it| registry.volumes_in(it.id).quota_parts);
+        let groups = (registry.groups_of(server)).chain(registry.coming_groups(server));
+        let quotas = groups.map(|it| registry.volumes_in(it.id).quota_parts);
         quotas.chain(self.held(server).map(|it| it.parts)).sum()
     }
 
@@ -355,7 +356,7 @@ impl Quotas {
         for server in next
             .shares
             .iter()
-            .flat_map(|it| sources(registry.group(it.group)))
+            .flat_map(|it| sources(registry.group(it.group)).chain(registry.newcomer(it.group)))
         {
             let limit_parts = match purpose {
                 _ if !is_binding(registry, server, purpose) => u64::MAX,
@@ -370,7 +371,7 @@ impl Quotas {
         while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
             let shares = next.shares.len() as u64;
             let room = |share: &Share| {
-                members(registry.group(share.group))
+                (registry.members_to_be(share.group))
                     .map(|it| left[&it])
                     .min()
                     .unwrap_or(0)
@@ -384,7 +385,7 @@ impl Quotas {
             // Groups share their servers, so the first must not take all the room.
             let step_parts = missing_parts.min(room(share)).div_ceil(shares);
             share.quota_parts += step_parts;
-            for server in members(registry.group(share.group)) {
+            for server in registry.members_to_be(share.group) {
                 left.entry(server).and_modify(|parts| *parts -= step_parts);
             }
         }
@@ -826,7 +827,7 @@ fn footprint(registry: &Registry, volume: &Volume) -> BTreeMap<ServerId, Space> 
         return spaces;
     }
     for share in &volume.shares {
-        for server in sources(registry.group(share.group)) {
+        for server in sources(registry.group(share.group)).chain(registry.newcomer(share.group)) {
             spaces.entry(server).or_default().parts += share.quota_parts;
         }
     }

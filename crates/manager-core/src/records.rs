@@ -596,7 +596,8 @@ impl Parts<'_> {
         let lost = self.lost_members(id);
         let (credentials, term) = (registry.credentials(id), registry.meta.term);
         let legacy = registry.may_have_legacy_successor(id);
-        (self.commands).push(StewardCommand::Relearn(credentials, term, lost, legacy));
+        let relearn = StewardCommand::Relearn(credentials, term, registry.process, lost, legacy);
+        self.commands.push(relearn);
         Stage::Relearning { lost }
     }
 

@@ -4,14 +4,16 @@
 //! simulator runs this very state machine, over a database in memory, beside a
 //! [`Steward`](crate::Steward).
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Request, Response};
 use stonework_control::{Attachment, AttachmentId};
 use stonework_map::{
-    Credentials, Group, NodeKey, PinId, PublicKey, ServerId, Term, Verified, Volume, VolumeId,
-    VolumeStatus,
+    Credentials, Group, GroupId, Incarnation, NodeKey, PinId, PublicKey, ServerId, Term, Verified,
+    Volume, VolumeId, VolumeStatus,
 };
 
 use crate::manager::{Intervention, Manager};
@@ -72,6 +74,8 @@ pub struct Simulated {
     admins: Vec<PublicKey>,
     settings: SimulatedSettings,
     rows: DatabaseCopy,
+    /// How many successors the first manager has had, which tells their processes apart.
+    successors: Rc<Cell<u128>>,
     /// When the wall clock showed 1970.
     origin: Instant,
     commands: Vec<StewardCommand>,
@@ -83,13 +87,22 @@ impl Simulated {
     pub fn new(key: NodeKey, settings: SimulatedSettings, now: Instant) -> Self {
         let state = State::of_new_cluster(key.public());
         let admins = vec![key.public()];
-        let manager = start(state, &key, &admins, settings, Duration::ZERO, now);
+        let manager = start(
+            state,
+            &key,
+            Incarnation(0),
+            &admins,
+            settings,
+            Duration::ZERO,
+            now,
+        );
         let mut simulated = Self {
             manager,
             key,
             admins,
             settings,
             rows: DatabaseCopy::default(),
+            successors: Rc::default(),
             origin: now,
             commands: Vec::new(),
             are_vote_checks_paused: false,
@@ -109,10 +122,12 @@ impl Simulated {
             Provenance::Backup => state.begin_recovery(),
         }
         let wall_clock = now - self.origin;
+        self.successors.update(|it| it + 1);
         Self {
             manager: start(
                 state,
                 &self.key,
+                Incarnation(self.successors.get()),
                 &self.admins,
                 self.settings,
                 wall_clock,
@@ -121,6 +136,7 @@ impl Simulated {
             key: self.key.clone(),
             admins: self.admins.clone(),
             rows: copy,
+            successors: self.successors.clone(),
             commands: Vec::new(),
             ..*self
         }
@@ -235,6 +251,11 @@ impl Simulated {
             .map(|record| &record.0)
     }
 
+    /// Whether the group's next record waits for its members' ballots.
+    pub fn is_changing(&self, group: GroupId) -> bool {
+        self.manager.registry().is_changing(group)
+    }
+
     /// The newest record of each volume, deleted or not.
     pub fn records(&self) -> impl Iterator<Item = &Verified<Volume>> {
         let volumes = self.manager.registry().volumes.values();
@@ -301,6 +322,7 @@ impl Simulated {
 fn start(
     state: State,
     key: &NodeKey,
+    process: Incarnation,
     admins: &[PublicKey],
     given: SimulatedSettings,
     wall_clock: Duration,
@@ -317,5 +339,13 @@ fn start(
         shards_per_server: given.shards_per_server,
         reviews_per_tick: given.reviews_per_tick,
     };
-    Manager::new(state, key.clone(), admins, settings, wall_clock, now)
+    Manager::new(
+        state,
+        key.clone(),
+        process,
+        admins,
+        settings,
+        wall_clock,
+        now,
+    )
 }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Epoch, Group, GroupId, Incarnation, LogId, LogSeat, Runs, ServerId, Start, Term, Verified,
-    Volume, VolumeId,
+    Ballot, Epoch, Group, GroupId, GroupProposal, Incarnation, LogId, LogSeat, Runs, ServerId,
+    Signed, Start, Term, Verified, VerifiedBallot, Volume, VolumeId,
 };
 
 /// The manager's word that one run of a server may speak for logs.
@@ -60,6 +60,10 @@ pub struct MemberReport {
     pub volumes: Vec<VolumeStatus>,
     /// What the server has done since it started.
     pub counters: MemberCounters,
+    /// Its answers to the ballots of the last orders, once they are durable.
+    pub ballots: Vec<Ballot>,
+    /// The proposals that follow its groups' records, so that any manager finishes what another has begun.
+    pub group_proposals: Vec<Signed<GroupProposal>>,
 }
 
 /// What a server has of one volume.
@@ -116,4 +120,6 @@ pub struct Orders {
     pub admission: Option<Admission>,
     /// The throttle on rebuilding; `None` for no limit.
     pub rebuild_bytes_per_second: Option<u64>,
+    /// The ballots that the member has yet to answer.
+    pub ballots: Vec<VerifiedBallot>,
 }

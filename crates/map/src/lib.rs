@@ -9,6 +9,7 @@
 //! node keeps the highest that it has seen.
 
 mod ancestry;
+mod ballot;
 mod barrier;
 mod catalog;
 mod certificate;
@@ -26,6 +27,7 @@ mod volume;
 mod volume_format;
 
 pub use ancestry::{Ancestor, Ancestry};
+pub use ballot::{Ballot, GroupProposal, VerifiedBallot};
 pub use barrier::{Barrier, Barriers};
 pub use catalog::{CatalogChange, CatalogRoot, Line};
 pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};

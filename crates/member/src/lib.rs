@@ -20,6 +20,7 @@
 //! A *share* is one volume's place on one group.
 
 mod announcements;
+mod ballots;
 mod call;
 mod catalogs;
 mod damaged;

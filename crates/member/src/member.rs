@@ -15,6 +15,7 @@ use stonework_storage::{Damage, Storage};
 use stonework_task::Driver;
 use stonework_wire::{Ask, Body, Refusal, Reply, Request, Response, Shown};
 
+use crate::ballots::Ballots;
 use crate::call::{Call, convict};
 use crate::catalogs::{self, Catalogs};
 use crate::host::Host;
@@ -53,6 +54,7 @@ struct State {
     /// Those that the member must keep, and those of which it has something left.
     shares: RefCell<BTreeMap<(VolumeId, GroupId), Rc<Share>>>,
     summaries: RefCell<Summaries>,
+    ballots: Ballots,
     /// Whether the disk was in doubt when they were last brought up to date.
     was_in_doubt: Cell<bool>,
     /// What has arrived while the records are being read. It is `None` afterwards.
@@ -69,6 +71,7 @@ impl Member {
             logs: RefCell::default(),
             shares: RefCell::default(),
             summaries: RefCell::default(),
+            ballots: Ballots::default(),
             was_in_doubt: Cell::default(),
             early: RefCell::new(Some(Vec::new())),
         });
@@ -257,6 +260,8 @@ impl State {
             self.host.standing.admit(admission);
             self.mark_all();
         }
+        self.take_groups(orders.ballots.iter().map(|it| it.record.clone()));
+        self.ballots.handle(&self.host, orders.ballots);
         self.host.throttle.set(orders.rebuild_bytes_per_second);
     }
 
@@ -716,7 +721,9 @@ impl State {
             };
             match Table::of(key) {
                 Some(Table::Standing) => host.standing.save(),
-                Some(table @ (Table::Group | Table::Record | Table::Proposal)) => {
+                Some(
+                    table @ (Table::Group | Table::GroupProposal | Table::Record | Table::Proposal),
+                ) => {
                     host.records.mend(table, key);
                 }
                 Some(Table::Data | Table::Notice | Table::Shared) => {
@@ -788,6 +795,8 @@ impl State {
             deletions: host.records.deletions_digest(&host.key.public()),
             volumes: Vec::new(),
             counters: *host.counters.borrow(),
+            ballots: self.ballots.durable(),
+            group_proposals: host.records.group_proposals(),
         })
     }
 

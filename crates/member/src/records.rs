@@ -9,9 +9,10 @@ use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use stonework_map::{
-    DeletedVolumes, Group, GroupId, Proposal, PublicKey, Record, Seat, Signed, Verified, Volume,
-    VolumeId,
+    Ballot, DeletedVolumes, Group, GroupId, GroupProposal, Proposal, PublicKey, Record, Seat,
+    Signed, Verified, Volume, VolumeId,
 };
+use stonework_mutant::mutant;
 use stonework_storage::{Change, Key, Storage};
 use stonework_task::Context;
 
@@ -34,6 +35,8 @@ pub struct Records {
     groups: RefCell<BTreeMap<GroupId, Verified<Group>>>,
     /// Only those for a revision above the record's, since a restored manager prefers a record.
     proposals: RefCell<BTreeMap<VolumeId, Verified<Proposal>>>,
+    /// The last of each group. One counts only until the record that it follows is replaced.
+    group_proposals: RefCell<BTreeMap<GroupId, Verified<GroupProposal>>>,
     deleted: RefCell<BTreeMap<GroupId, DeletedVolumes>>,
     /// How often the records name each key, as a user or as a member.
     named: RefCell<BTreeMap<PublicKey, usize>>,
@@ -48,6 +51,7 @@ impl Records {
             volumes: RefCell::default(),
             groups: RefCell::default(),
             proposals: RefCell::default(),
+            group_proposals: RefCell::default(),
             deleted: RefCell::default(),
             named: RefCell::default(),
         }
@@ -74,6 +78,11 @@ impl Records {
             Table::Proposal => {
                 let proposal = self.read::<Proposal>(key).await?;
                 self.proposals.borrow_mut().insert(key.volume, proposal);
+            }
+            Table::GroupProposal => {
+                let proposal = self.read::<GroupProposal>(key).await?;
+                mutant!(forgets_group_proposals => return Some(()));
+                (self.group_proposals.borrow_mut()).insert(proposal.group.id, proposal);
             }
             _ => {}
         }
@@ -123,6 +132,20 @@ impl Records {
 
     pub fn proposal(&self, id: VolumeId) -> Option<Verified<Proposal>> {
         self.proposals.borrow().get(&id).cloned()
+    }
+
+    /// The proposal that follows the group's record.
+    pub fn group_proposal(&self, id: GroupId) -> Option<Signed<GroupProposal>> {
+        let proposals = self.group_proposals.borrow();
+        let proposal = proposals.get(&id)?;
+        (proposal.after == self.group_revision(id)).then(|| proposal.signed().clone())
+    }
+
+    /// As many of those as a report takes.
+    pub fn group_proposals(&self) -> Vec<Signed<GroupProposal>> {
+        let proposals = self.group_proposals.borrow();
+        let open = proposals.keys().filter_map(|&id| self.group_proposal(id));
+        open.take(Ballot::PAGE).collect()
     }
 
     /// The digest of the deleted volumes of the groups that have this key as a member's.
@@ -193,12 +216,31 @@ impl Records {
         }
     }
 
+    /// Keeps a proposal that follows the group's record. Its term has the server's promise.
+    pub fn offer_group_proposal(&self, proposal: Verified<GroupProposal>) {
+        let id = proposal.group.id;
+        if let Some(record) = self.group(id).filter(|it| it.revision == proposal.after)
+            && self.group_proposals.borrow().get(&id) != Some(&proposal)
+        {
+            // Only the record stands in for the proposal that this one replaces, so no crash may part them.
+            let key = |table: Table| table.key(SERVER, id.0.into());
+            self.storage.apply(vec![
+                rows::put(key(Table::Group), record.signed()),
+                rows::put(key(Table::GroupProposal), proposal.signed()),
+            ]);
+            self.group_proposals.borrow_mut().insert(id, proposal);
+        }
+    }
+
     /// Writes a damaged row of a record, a group or a proposal again, from memory.
     pub fn mend(&self, table: Table, key: Key) {
         let put = match table {
             Table::Record => (self.volume(key.volume)).map(|kept| rows::put(key, kept.signed())),
             Table::Proposal => {
                 (self.proposal(key.volume)).map(|kept| rows::put(key, kept.signed()))
+            }
+            Table::GroupProposal => {
+                (self.group_proposal(GroupId(key.number as u32))).map(|kept| rows::put(key, &kept))
             }
             _ => (self.group(GroupId(key.number as u32))).map(|kept| rows::put(key, kept.signed())),
         };

@@ -37,14 +37,29 @@ pub enum Table {
     Shared = 9,
     /// Earlier releases marked some shared entries with these. They go with their log, and are never read.
     Floor = 10,
+    /// The last proposal for a group's next record, by the group's id.
+    GroupProposal = 11,
 }
 
 impl Table {
     /// The table of a row, unless that is no member's.
     pub fn of(key: Key) -> Option<Self> {
-        use Table::{Data, Floor, Group, Node, Notice, Proposal, Record, Shared, Standing, Vote};
+        use Table::{
+            Data, Floor, Group, GroupProposal, Node, Notice, Proposal, Record, Shared, Standing,
+            Vote,
+        };
         [
-            Standing, Group, Record, Proposal, Data, Notice, Vote, Node, Shared, Floor,
+            Standing,
+            Group,
+            Record,
+            Proposal,
+            Data,
+            Notice,
+            Vote,
+            Node,
+            Shared,
+            Floor,
+            GroupProposal,
         ]
         .into_iter()
         .find(|&table| table as u8 == key.table)
@@ -108,7 +123,7 @@ pub fn survey(storage: &dyn Storage) -> Vec<(Table, Key)> {
         found.extend(table.map(|table| (table, key)));
 
         let (volume, table, number) = match table {
-            Some(Table::Group | Table::Vote | Table::Node) => {
+            Some(Table::Group | Table::GroupProposal | Table::Vote | Table::Node) => {
                 (Some(key.volume.0), key.table, key.number + 1)
             }
             _ if key.table < u8::MAX => (Some(key.volume.0), key.table + 1, 0),

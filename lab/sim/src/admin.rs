@@ -192,7 +192,20 @@ impl World {
         group
             .former
             .is_none()
-            .then(|| self.replace(position as Position, joiner))?
+            .then(|| self.replace(position as Position, joiner))??;
+
+        // Some changes are left halfway, for later heartbeats or another manager to finish.
+        let everybody = Vec::from_iter(self.server_ids());
+        if self.rng.random_ratio(2, 3) {
+            self.finish_group_change(&everybody);
+        } else {
+            for _ in 0..self.rng.random_range(1..4) {
+                let count = self.rng.random_range(everybody.len() / 2..=everybody.len());
+                let servers = self.server_ids().choose_multiple(&mut self.rng, count);
+                self.exchange_ballots(&servers);
+            }
+        }
+        Some(())
     }
 
     pub(crate) fn replace(&mut self, position: Position, joiner: ServerId) -> Option<()> {

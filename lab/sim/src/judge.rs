@@ -1,5 +1,6 @@
 //! What must never happen. The judge sees every call, message and record, and takes part in nothing.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
@@ -25,7 +26,7 @@ pub enum Verdict {
     Stall,
     /// A part or an entry stays for good.
     Leak,
-    /// Two signed records have one revision.
+    /// Two signed records have one revision, or give a group two sets of seats in one epoch.
     Fork,
     /// A correct node is accused of what no correct node does.
     Slander,
@@ -78,6 +79,8 @@ pub struct Judge {
     pub(crate) volume_name: String,
     /// The newest record of each group, in order.
     pub(crate) groups: Vec<Verified<Group>>,
+    /// Every record of a group that any manager has signed.
+    signed_groups: Vec<Verified<Group>>,
     /// Whether a liar has been a user since the last commit.
     is_tainted: bool,
     openers: BTreeMap<Incarnation, NodeId>,
@@ -107,6 +110,7 @@ impl Judge {
             signed: BTreeMap::new(),
             volume_name: String::new(),
             groups: Vec::new(),
+            signed_groups: Vec::new(),
             is_tainted: false,
             openers,
             holders: BTreeSet::new(),
@@ -290,6 +294,14 @@ impl Judge {
     }
 
     pub(crate) fn handle_group(&mut self, record: &Verified<Group>) {
+        if !self.signed_groups.iter().rev().any(|it| it == record) {
+            let mut own = self.signed_groups.iter().filter(|it| it.id == record.id);
+            if let Some(rival) = own.find(|it| contradict(it, record)) {
+                let evidence = format!("{:?} contradicts {:?}", **record, **rival);
+                self.convict(Verdict::Fork, evidence);
+            }
+            self.signed_groups.push(record.clone());
+        }
         match self.groups.iter_mut().find(|it| it.id == record.id) {
             Some(known) if known.revision < record.revision => *known = record.clone(),
             Some(_) => {}
@@ -425,5 +437,17 @@ impl Judge {
         if self.is_tainted || committer.is_some_and(|user| self.lying_hosts.contains(&user.key)) {
             self.history.end_era();
         }
+    }
+}
+
+/// Whether two different records of one group cannot both be of one history.
+fn contradict(one: &Group, other: &Group) -> bool {
+    let seat = |it: &Seat| (it.endpoint.server, it.endpoint.key, it.since);
+    match one.epoch.cmp(&other.epoch) {
+        Ordering::Equal => {
+            one.revision == other.revision
+                || !(one.members.iter().map(seat)).eq(other.members.iter().map(seat))
+        }
+        order => order != one.revision.cmp(&other.revision),
     }
 }

@@ -122,6 +122,11 @@ impl Lie {
         {
             (share.whole_at, share.lacking_parts) = (u64::MAX, 0);
         }
+        // It hides each proposal from all managers but the one that has made it.
+        report.group_proposals.clear();
+        for Ballot { term, proposal, .. } in &mut report.ballots {
+            proposal.take_if(|it| it.claim().term != *term);
+        }
         (self != Self::Silent).then_some(report)
     }
 }

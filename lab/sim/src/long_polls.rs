@@ -8,7 +8,7 @@ use std::time::Duration;
 use stonework_control::message::{NodeRequest, Reply, Request, Response};
 use stonework_control::{Abridger, HeartbeatReport, ManagerCommands, Serving, SignedRecord};
 use stonework_manager_core::{Intervention, Link};
-use stonework_map::{Petition, PublicKey, ServerId};
+use stonework_map::{GroupId, Petition, PublicKey, ServerId};
 use stonework_member::Member;
 use stonework_task::{Session, Time};
 
@@ -24,6 +24,11 @@ const WATCH_WAIT_MS: u32 = 3000;
 
 /// The manager takes a server's new runs no more often than this.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A calm network and a disk take less than this for a ballot.
+const BALLOT_TIME: Duration = Duration::from_millis(10);
+/// Each of the two rounds takes a question and an answer.
+const MAX_BALLOT_EXCHANGES: usize = 4;
 
 /// A node's end of its link to the manager.
 #[derive(Default)]
@@ -59,6 +64,8 @@ pub(crate) struct Poll {
 pub(crate) enum Heeded {
     All,
     Admissions,
+    /// Only the ballots of each.
+    Ballots,
     None,
 }
 
@@ -85,6 +92,23 @@ impl World {
                     Heeded::Admissions
                 },
             );
+        }
+    }
+
+    /// These servers report, and take nothing but ballots from the responses.
+    pub(crate) fn exchange_ballots(&mut self, servers: &[ServerId]) {
+        if self.is_stepped() {
+            (servers.iter()).for_each(|&id| _ = self.send_report(id, Heeded::Ballots));
+            self.run_for(BALLOT_TIME);
+        }
+    }
+
+    /// Lets the first group's change end, if these servers are enough for that.
+    pub(crate) fn finish_group_change(&mut self, servers: &[ServerId]) {
+        for _ in 0..MAX_BALLOT_EXCHANGES {
+            if self.manager().is_some_and(|it| it.is_changing(GroupId(1))) {
+                self.exchange_ballots(servers);
+            }
         }
     }
 
@@ -220,7 +244,21 @@ impl World {
         }
         self.intervene(Intervention::Plan);
         let admits = matches!(&response, Ok(Reply::ManagerCommands(it)) if it.admission.is_some());
-        if poll.heeded == Heeded::All || poll.heeded == Heeded::Admissions && admits {
+        let mut link = link;
+        if let (Heeded::Ballots, Ok(Reply::ManagerCommands(commands))) =
+            (poll.heeded, &mut response)
+        {
+            // The server waits on no such link, so it dials again and is then sent all the rest.
+            link = Link::MAX;
+            *commands = ManagerCommands {
+                ballots: std::mem::take(&mut commands.ballots),
+                rebuild_bytes_per_second: commands.rebuild_bytes_per_second,
+                ..ManagerCommands::default()
+            };
+        }
+        if matches!(poll.heeded, Heeded::All | Heeded::Ballots)
+            || poll.heeded == Heeded::Admissions && admits
+        {
             let response = response.into();
             self.network.send(
                 self.now,
@@ -295,7 +333,7 @@ impl World {
         let orders = commands.take_orders(&keys::manager().public());
         let mut orders = orders.expect("the manager has signed them");
         if self.machine(id).node != Some(to) {
-            (orders.groups, orders.volumes) = Default::default();
+            (orders.groups, orders.volumes, orders.ballots) = Default::default();
         } else {
             let machine = self.machine_mut(id);
             for revocation in commands.revocations.drain(..) {

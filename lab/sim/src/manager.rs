@@ -364,6 +364,20 @@ impl World {
         self.managers.origin.set(origin);
     }
 
+    /// From now on, calls reach this manager, which has been running beside the leader. Returns the leader.
+    pub fn switch_to_manager(&mut self, manager: NodeId) -> NodeId {
+        self.hang_up_all();
+        self.with_manager(|it| it.is_deposed = true);
+        let last = self.managers.leader.replace(manager);
+        self.with_manager(|it| it.is_deposed = false);
+        last.expect("a manager is up")
+    }
+
+    /// The manager that calls reach.
+    pub fn leader(&self) -> NodeId {
+        self.managers.leader.expect("a manager is up")
+    }
+
     pub(crate) fn stop_manager(&mut self) {
         // A manager that restarts can otherwise miss that a disk has gone back a little.
         if self.setup.loses_logs {

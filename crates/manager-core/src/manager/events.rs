@@ -27,6 +27,10 @@ impl Manager {
                     self.wake_server(server);
                 }
             }
+            Event::BallotsChanged(server) => {
+                self.heartbeats.note_new_commands(server);
+                self.wake_server(server);
+            }
             Event::RecordWanted(volume) => {
                 self.records.wake(volume);
                 self.upkeep.attend_to([volume]);

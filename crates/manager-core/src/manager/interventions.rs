@@ -16,7 +16,7 @@ pub enum Intervention {
     AddServer(ServerId, PublicKey),
     /// Make a group of these servers, which have reported.
     AddGroup(Code, Vec<ServerId>),
-    /// Give a seat to this server. During another replacement, the leaver must be gone for good.
+    /// Begin to give a seat to this server. During another replacement, the leaver must be gone for good.
     Replace(GroupId, Position, ServerId),
     /// Take the server to be down, and to have been given up by an admin.
     GiveUp(ServerId),
@@ -62,6 +62,7 @@ impl Manager {
                 // The planner does this before its moves, and a passive manager has none.
                 self.liveness.thaw_groups(registry);
                 if registry.is_frozen(group)
+                    || registry.is_changing(group)
                     || !self.liveness.vouches_for(registry, registry.group(group))
                 {
                     return false;
@@ -122,7 +123,9 @@ impl Manager {
             let (_, task) = tasks.into_iter().find(|(is_due, _)| *is_due)?;
             Some(format!("{task} of volume {id}"))
         };
-        let moving = registry.all_groups().find(|it| it.former.is_some());
+        let moving = registry
+            .all_groups()
+            .find(|it| it.former.is_some() || registry.is_changing(it.id));
         ((!registry.is_current()).then(|| "the recovery".into()))
             .or_else(|| registry.kept_volumes().iter().find_map(of_volume))
             .or_else(|| moving.map(|it| format!("the replacement in group {}", it.id)))

@@ -36,9 +36,10 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{Reply, Request, Response};
 use stonework_control::{AttachmentId, DatabaseSpace, Overview, Refusal, RefusalKind, Role};
-use stonework_map::{GoodSignatures, NodeKey, PinId, PublicKey, ServerId, VolumeId};
+use stonework_map::{GoodSignatures, Incarnation, NodeKey, PinId, PublicKey, ServerId, VolumeId};
 
 pub use self::interventions::Intervention;
+use crate::ballots;
 use crate::claims::Claims;
 use crate::confirmation::Revoked;
 use crate::heartbeats::Heartbeats;
@@ -138,16 +139,17 @@ pub struct Manager {
 }
 
 impl Manager {
-    /// `wall_clock` is the time since 1970.
+    /// `process` is drawn by chance, and `wall_clock` is the time since 1970.
     pub fn new(
         state: State,
         key: NodeKey,
+        process: Incarnation,
         admins: &[PublicKey],
         settings: Settings,
         wall_clock: Duration,
         now: Instant,
     ) -> Self {
-        let mut registry = Registry::new(state, key, admins);
+        let mut registry = Registry::new(state, key, process, admins);
         registry.begin_term(wall_clock, Default::default());
         let mut manager = Self {
             liveness: Liveness::new(&registry, now),
@@ -505,6 +507,8 @@ impl Manager {
     }
 
     fn plan(&mut self) {
+        self.dispatch_events();
+        ballots::finish_changes(&mut self.registry, &self.liveness);
         self.dispatch_events();
         self.planner.plan(
             &mut self.registry,

@@ -5,6 +5,7 @@ use stonework_control::{HeartbeatReport, Refusal, RefusalKind};
 use stonework_map::{MemberReport, PublicKey, ServerId};
 
 use super::{Held, Manager};
+use crate::ballots;
 use crate::heartbeats::{self};
 use crate::long_polls::Link;
 use crate::registry::{Capacity, Principal, RecordRef};
@@ -24,7 +25,7 @@ impl Manager {
         &mut self,
         link: Link,
         server: ServerId,
-        report: HeartbeatReport,
+        mut report: HeartbeatReport,
     ) -> Result<(), Refusal> {
         let now = self.liveness.now();
         heartbeats::check_address(&report.address)?;
@@ -89,8 +90,19 @@ impl Manager {
             .handle_report(server, is_new_link, &report.shown);
         let lacks_deletions =
             (self.recovery.deletions).handle_report(&self.registry, server, is_new_link, &report);
+        let answers = std::mem::take(&mut report.member.ballots);
+        let proposals = std::mem::take(&mut report.member.group_proposals);
         self.liveness
             .handle_report(&self.registry, server, link, report, responded_at);
+        if ballots::handle_report(
+            &mut self.registry,
+            &self.liveness,
+            server,
+            &answers,
+            &proposals,
+        ) {
+            self.planner.plan_soon(now);
+        }
 
         if self.liveness[server].ahead_in.is_empty() {
             self.registry.note_agreement(server);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{Attachments, HeartbeatReport, Refusal, RefusalKind, Role, SignedRecord};
-use stonework_map::{Petition, PublicKey};
+use stonework_map::{Ballot, Petition, PublicKey};
 
 use super::{Awaited, Held, Manager};
 use crate::audit::{act_as, audit};
@@ -168,6 +168,9 @@ impl Manager {
         if let Some(Principal::Server(_)) = registry.principal(&key) {
             let others = report.shown.iter().filter(|it| !is_revocation(it));
             let _ = self.recovery.handle_shown(registry, records, others);
+            let answers = report.member.ballots.iter().take(Ballot::PAGE);
+            let groups = Vec::from_iter(answers.map(|it| SignedRecord::Group(it.record.clone())));
+            let _ = self.recovery.handle_shown(registry, records, groups.iter());
         }
         self.dispatch_events();
     }

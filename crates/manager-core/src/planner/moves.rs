@@ -2,7 +2,8 @@
 //!
 //! A plan first ends the moves that are done, and undoes those that have failed. It then replaces the
 //! members that must go, from the most urgent [`Cause`], and last makes the moves that only even out
-//! fills and counts. Each move is signed at once, so that the next one is chosen with it in view.
+//! fills and counts. Each move counts at once, so that the next one is chosen with it in view. But its record
+//! waits for the members' [ballots](crate::ballots), and until then no plan touches that group again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -113,20 +114,28 @@ impl Plan<'_> {
         let vouched = self
             .registry
             .all_groups()
+            .filter(|it| !self.registry.is_changing(it.id))
             .filter(|it| self.liveness.vouches_for(self.registry, it));
-        let groups = Vec::from_iter(vouched.map(|group| group.id));
+        let mut groups = Vec::from_iter(vouched.map(|group| group.id));
         let mut copying = BTreeMap::new();
         for &id in &groups {
             if self.registry.has_old_address(self.registry.group(id)) {
                 self.registry.update_addresses(id);
+            } else {
+                copying.extend(self.review_move(id).map(|joiner| (id, joiner)));
             }
-            copying.extend(self.review_move(id).map(|joiner| (id, joiner)));
         }
-        (self.memory.joiners).keep_clocks(|id| copying.contains_key(id));
+        let registry = &*self.registry;
+        (self.memory.joiners)
+            .keep_clocks(|id| copying.contains_key(id) || registry.is_changing(*id));
         self.remove_abandoned_servers();
 
         *self.space = capacity::measure(self.registry, self.liveness);
         let mut loads = self.loads();
+        for id in Vec::from_iter(self.registry.changing_groups()) {
+            self.count_move(&mut loads, id);
+        }
+        groups.retain(|&id| !self.registry.is_changing(id));
         for &id in &groups {
             if copying.get(&id).is_some_and(|&it| self.is_overdue(id, it))
                 || self.has_dead_joiner(id)
@@ -134,12 +143,15 @@ impl Plan<'_> {
                 self.give_up_joiner(&mut loads, id);
             }
         }
+        groups.retain(|&id| !self.registry.is_changing(id));
         for &id in &groups {
-            self.narrow_if_stuck(&mut loads, id, is_outage);
+            self.narrow_if_stuck(&loads, id, is_outage);
         }
         let leavers = groups.iter().flat_map(|&id| self.leavers(id, is_outage));
         for (cause, id, position) in BTreeSet::from_iter(leavers) {
-            self.replace_leaver(&mut loads, cause, id, position);
+            if !self.registry.is_changing(id) {
+                self.replace_leaver(&mut loads, cause, id, position);
+            }
         }
 
         // A server that has yet to report to this process would be passed over, and the moves then undone.
@@ -301,11 +313,7 @@ impl Plan<'_> {
         } else if !has_copy {
             if self.try_dismiss_former(id) {
                 (self.memory.joiners).note_failure(id, joiner, self.liveness.now());
-                let group = self.registry.group(id).clone();
-                match target {
-                    Some(it) => self.make_move(loads, Cause::Stalled, &group, position, it),
-                    None => _ = self.memory.stalled.insert(id, joiner),
-                }
+                self.memory.stalled.insert(id, joiner);
             }
         } else if group.abandoned.len() < Group::MAX_ABANDONED
             // A dead leaver may only be switched off. It takes no writes, so the others must do without both.
@@ -342,7 +350,7 @@ impl Plan<'_> {
     }
 
     /// A code that no volume has must not keep a server in a cluster that has become too small for it.
-    fn narrow_if_stuck(&mut self, loads: &mut Loads, id: GroupId, is_outage: bool) {
+    fn narrow_if_stuck(&mut self, loads: &Loads, id: GroupId, is_outage: bool) {
         let group = self.registry.group(id);
         let leavers = self.leavers(id, is_outage);
         let has_no_target = |&(_, _, position): &(Cause, GroupId, Position)| {
@@ -365,8 +373,6 @@ impl Plan<'_> {
         let seats = seats.into_iter().map(|(_, seat)| seat.clone()).collect();
         tracing::info!(group = id.0, "narrowing a group whose code no volume has");
         self.registry.narrow_group(id, seats);
-        *self.space = capacity::measure(self.registry, self.liveness);
-        *loads = self.loads();
     }
 
     fn remove_abandoned_servers(&mut self) {
@@ -575,7 +581,7 @@ impl Plan<'_> {
     /// Moves the shard of the group's fullest or most loaded member, if another server is much less so.
     fn even_out(&mut self, loads: &mut Loads, id: GroupId) {
         let group = self.registry.group(id).clone();
-        if group.former.is_some() {
+        if group.former.is_some() || self.registry.is_changing(id) {
             return;
         }
         let bytes = self.space.shard_bytes(id);
@@ -670,11 +676,19 @@ impl Plan<'_> {
             self.memory.relieved_at.insert(leaver, self.liveness.now());
         }
         self.registry.replace_member(group.id, position, target);
-        if target != leaver {
-            self.space.apply_move(group.id, leaver, target);
+        self.count_move(loads, group.id);
+    }
+
+    /// Adds a move whose record has yet to be signed.
+    fn count_move(&mut self, loads: &mut Loads, id: GroupId) {
+        if let Some((leaver, target)) = self.registry.coming_move(id) {
+            self.space.apply_move(id, leaver, target);
             loads.lowest_density.clear();
             *loads.joining.entry(target).or_default() += 1;
-            let shards = loads.shards.entry(group.code).or_default();
+            let shards = loads
+                .shards
+                .entry(self.registry.group(id).code)
+                .or_default();
             shards.entry(leaver).and_modify(|count| *count -= 1);
             shards.entry(target).and_modify(|count| *count += 1);
         }

@@ -392,6 +392,7 @@ impl<'a> Placer<'a> {
 
 fn takes_volumes(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
     !liveness.is_lost(registry, group)
+        && !registry.is_narrowing(group)
         && (!registry.is_frozen(group.id) || stonework_mutant::mutant!(places_in_frozen_groups))
 }
 

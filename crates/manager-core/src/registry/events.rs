@@ -19,6 +19,8 @@ pub(crate) enum Event {
     /// Something that every server is told has changed, such as the revocations or the rebuild
     /// rate.
     CommandsChanged,
+    /// The server has a ballot to answer.
+    BallotsChanged(ServerId),
     /// Something is wanted of the volume, for which a record may have to be made.
     RecordWanted(VolumeId),
     /// The node's list of attachments may have changed.

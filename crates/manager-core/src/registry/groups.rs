@@ -1,4 +1,5 @@
-//! The records of groups: how each is signed, and who hears of it.
+//! The records of groups: what each says, and who hears of it. All but a group's first [wait](super::group_changes)
+//! for its members before they are signed.
 
 use stonework_map::{
     Code, DeletedVolumes, Epoch, Group, GroupId, Position, Seat, ServerId, Verified, VolumeId,
@@ -50,15 +51,16 @@ impl Registry {
         if self.doubts_admins() {
             self.state.meta.doubts.later_groups.insert(id);
         }
-        self.sign_group(Group {
+        assert!(self.is_current());
+        self.put_group(self.sign(Group {
             id,
-            revision: 1,
+            revision: self.meta.resumed_at.max(1),
             epoch,
             code,
             members,
             abandoned: Vec::new(),
             former: None,
-        });
+        }));
         id
     }
 
@@ -73,7 +75,7 @@ impl Registry {
             }
             Some(_) => stonework_ledger::abandon_member(group, position, joiner),
         };
-        self.sign_group(next.expect("the record has room for the leaver"));
+        self.want_group(next.expect("the record has room for the leaver"));
     }
 
     /// Whether the group is wider than it need be, since no volume has its code any more.
@@ -90,7 +92,7 @@ impl Registry {
         let epoch = Epoch(old.epoch.0 + 1);
         members.truncate(NARROWEST_CODE.width());
         members.iter_mut().for_each(|seat| seat.since = epoch);
-        self.sign_group(Group {
+        self.want_group(Group {
             revision: old.revision + 1,
             epoch,
             code: NARROWEST_CODE,
@@ -102,7 +104,7 @@ impl Registry {
     /// The former member deletes its parts when it hears of this.
     pub(crate) fn dismiss_former(&mut self, id: GroupId) {
         let old = self.state.group(id);
-        self.sign_group(Group {
+        self.want_group(Group {
             revision: old.revision + 1,
             abandoned: Vec::new(),
             former: None,
@@ -129,19 +131,15 @@ impl Registry {
                 endpoint.address.clone_from(address);
             }
         }
-        self.sign_group(group);
-    }
-
-    fn sign_group(&mut self, mut group: Group) {
-        assert!(self.is_current() && !self.is_frozen(group.id));
-        // A lost manager may have signed the next few revisions.
-        group.revision = group.revision.max(self.state.meta.resumed_at);
-        self.put_group(self.sign(group));
+        self.want_group(group);
     }
 
     /// Stores a group's record, and has it sent to whoever this one or the last names.
     pub(super) fn put_group(&mut self, record: Verified<Group>) {
         let id = record.id;
+        if (self.groups.get(&id)).is_some_and(|it| it.revision < record.revision) {
+            self.group_changes.remove(id);
+        }
         let before = Vec::from_iter(
             self.state
                 .groups

@@ -20,6 +20,7 @@ mod events;
 #[cfg(test)]
 mod format_tests;
 mod frozen;
+mod group_changes;
 mod group_volumes;
 mod groups;
 mod keys;
@@ -40,12 +41,14 @@ use std::ops::Deref;
 use stonework_control::{AttachmentId, Refusal, RefusalKind, Role};
 use stonework_ledger::BarrierBook;
 use stonework_map::{
-    GroupId, NodeKey, PinId, PublicKey, Record, ServerId, Signed, Verified, Volume, VolumeId,
+    GroupId, Incarnation, NodeKey, PinId, PublicKey, Record, ServerId, Signed, Verified, Volume,
+    VolumeId,
 };
 
 pub(crate) use self::attachments::MAX_ATTACHMENTS;
 use self::attachments::VolumeAttachments;
 pub(crate) use self::events::{Event, RecordRef};
+use self::group_changes::GroupChanges;
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::namesakes::provisional_node_name;
 pub(crate) use self::nodes::most_used;
@@ -81,6 +84,8 @@ impl Principal {
 pub struct Registry {
     state: State,
     key: NodeKey,
+    /// Tells this process from another that has drawn the same term.
+    pub(crate) process: Incarnation,
     events: Vec<Event>,
     pub(crate) overrides: Overrides,
 
@@ -98,6 +103,7 @@ pub struct Registry {
     /// The volumes whose epochs of grants may be older than this term.
     inherited_epochs: BTreeSet<VolumeId>,
     group_volumes: BTreeMap<GroupId, GroupVolumes>,
+    group_changes: GroupChanges,
     server_logs: BTreeMap<ServerId, ServerLogs>,
     volume_attachments: BTreeMap<VolumeId, VolumeAttachments>,
     /// It has an entry for every node.
@@ -133,7 +139,12 @@ impl Deref for Registry {
 }
 
 impl Registry {
-    pub(crate) fn new(mut state: State, key: NodeKey, admins: &[PublicKey]) -> Self {
+    pub(crate) fn new(
+        mut state: State,
+        key: NodeKey,
+        process: Incarnation,
+        admins: &[PublicKey],
+    ) -> Self {
         // Another manager may have signed records since this one last asked the logs.
         if state.meta.is_recovering {
             state.begin_recovery();
@@ -163,6 +174,7 @@ impl Registry {
             group_volumes: (state.groups.keys())
                 .map(|&id| (id, GroupVolumes::default()))
                 .collect(),
+            group_changes: GroupChanges::default(),
             server_logs: BTreeMap::new(),
             volume_attachments: BTreeMap::new(),
             node_attachments: (state.nodes.keys())
@@ -182,6 +194,7 @@ impl Registry {
             unsaved_standings: BTreeSet::new(),
             state,
             key,
+            process,
         };
         for id in Vec::from_iter(registry.state.volumes.keys().copied()) {
             registry.index_volume(id);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stonework_control::{Enrolment, Revocation};
-use stonework_map::{Endpoint, Group, ServerId, Signed, Term, Verified, Volume, VolumeId};
+use stonework_map::{Endpoint, Group, Seat, ServerId, Signed, Term, Verified, Volume, VolumeId};
 
 use super::namesakes::provisional_server_name;
 use super::{Event, Intent, Principal, Registry, ServerEntry, VolumeEntry};
@@ -47,6 +47,21 @@ impl Registry {
         let id = record.id;
         self.put_group(record);
         self.freeze_adopted(id);
+    }
+
+    /// Registers the servers of a record that an earlier manager has proposed. One may have joined the cluster
+    /// since this state was copied, or have been removed while nobody showed the proposal.
+    pub(super) fn adopt_strangers(&mut self, record: &Group) {
+        for (_, Seat { endpoint, .. }) in record.sources() {
+            if !self.servers.contains_key(&endpoint.server) {
+                self.adopt_server(endpoint);
+                let intent = match self.is_registered(&endpoint.key) {
+                    true => Intent::Keep,
+                    false => Intent::Abandon,
+                };
+                self.state.servers.edit(&endpoint.server).intent = intent;
+            }
+        }
     }
 
     /// What the server keeps, so that a manager which lacks it knows it again.

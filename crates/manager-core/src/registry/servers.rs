@@ -71,9 +71,15 @@ impl Registry {
         self.events.push(Event::ServerRemoved(id, key));
     }
 
-    /// Whether a group or a log names the server.
+    /// Whether a group or a log names the server, or a group is about to.
     pub(crate) fn is_named(&self, server: ServerId) -> bool {
-        self.state.groups_of(server).next().is_some() || !self.logs_on(server).volumes.is_empty()
+        (self
+            .state
+            .groups_of(server)
+            .chain(self.coming_groups(server)))
+        .next()
+        .is_some()
+            || !self.logs_on(server).volumes.is_empty()
     }
 
     pub(crate) fn logs_on(&self, server: ServerId) -> &ServerLogs {

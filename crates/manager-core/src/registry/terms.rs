@@ -67,6 +67,7 @@ impl Registry {
         self.inherited_epochs.clone_from(&self.kept_volumes);
         self.agreeing_servers.clear();
         self.barrier_books.clear();
+        self.group_changes = Default::default();
         self.strays.retain(|_, it| it.is_deleted);
     }
 

@@ -329,7 +329,7 @@ impl<'a> HealthReport<'a> {
         };
         if !self.liveness.can_write(group) || self.has_lost_data(group) {
             Health::Unavailable
-        } else if group.former.is_none()
+        } else if !self.registry.is_moving(group)
             && members(group).all(is_sound)
             && self.registry.two_in_one_domain(members(group)).is_none()
             && has_sound_logs()
@@ -584,7 +584,7 @@ impl<'a> HealthReport<'a> {
         let moving = self
             .registry
             .all_groups()
-            .filter(|group| group.former.is_some())
+            .filter(|group| self.registry.is_moving(group))
             .count();
         if moving > 0 {
             reasons.push(format!(

@@ -32,7 +32,7 @@ pub enum StewardCommand {
     Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
     /// The rest are the arguments of [`ledger::relearn`].
-    Relearn(Credentials, Term, LostMembers, bool),
+    Relearn(Credentials, Term, Incarnation, LostMembers, bool),
     /// Have the groups of a new volume store these records.
     Introduce(Credentials),
     /// Open the volume, close its log and release it.
@@ -82,8 +82,6 @@ pub struct Steward {
     tuning: Tuning,
     /// Most managers never close a log.
     resources: OnceCell<Resources>,
-    /// Tells this process from another that has drawn the same term.
-    process: OnceCell<Incarnation>,
     rounds: BTreeMap<VolumeId, Task<()>>,
     closes: BTreeMap<VolumeId, Task<()>>,
     reports: Rc<RefCell<VecDeque<StewardReport>>>,
@@ -112,9 +110,8 @@ impl Steward {
                 );
                 self.rounds.insert(id, self.spawn(driver, work));
             }
-            StewardCommand::Relearn(credentials, term, lost, legacy) => {
+            StewardCommand::Relearn(credentials, term, to, lost, legacy) => {
                 let id = credentials.volume.id;
-                let to = *self.process.get_or_init(|| Incarnation(context.random()));
                 let work = relearn(Session::new(context, credentials), term, to, lost, legacy);
                 self.rounds.insert(id, self.spawn(driver, work));
             }

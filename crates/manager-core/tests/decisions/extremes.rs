@@ -19,6 +19,8 @@ fn report(volume: &Volume, number: u64, incarnation: u128) -> HeartbeatReport {
     HeartbeatReport {
         address: "liar:1".into(),
         member: MemberReport {
+            ballots: Vec::new(),
+            group_proposals: Vec::new(),
             incarnation: Incarnation(incarnation),
             is_admitted: true,
             position: number,

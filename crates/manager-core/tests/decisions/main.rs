@@ -3,6 +3,7 @@
 mod abridged_reports;
 mod admins;
 mod attachments;
+mod ballots;
 mod bills;
 mod blank_witnesses;
 mod checks;

@@ -382,7 +382,7 @@ fn a_server_is_not_removed_before_the_host_of_a_clone_has_heard_that_it_has_left
 }
 
 /// Ten servers in ten racks, on which a volume at 8+2 has come and gone.
-fn after_a_wide_volume() -> World {
+pub fn after_a_wide_volume() -> World {
     let mut world = with_data(10);
     (world.admin(AdminRequest::CreateVolume(VolumeSpec {
         name: "wide".into(),
@@ -399,7 +399,7 @@ fn after_a_wide_volume() -> World {
     world
 }
 
-fn delete_wide_volume(world: &mut World) {
+pub fn delete_wide_volume(world: &mut World) {
     let (name, force) = ("wide".into(), true);
     (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
     world.run(5 * SECOND);
