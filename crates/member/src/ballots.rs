@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use stonework_map::{Ballot, GroupId, Term, VerifiedBallot};
+use stonework_map::{Ballot, GroupId, VerifiedBallot};
 use stonework_mutant::mutant;
 
 use crate::host::Host;
@@ -47,7 +47,7 @@ impl Ballots {
 fn answer(host: &Host, question: VerifiedBallot) -> Option<Ballot> {
     let VerifiedBallot { term, process, .. } = question;
     let id = question.record.id;
-    if !mutant!(ballots_promise_nothing) && !host.standing.promise_to(process, term, Term(0)) {
+    if !mutant!(ballots_promise_nothing) && !host.standing.promise_to(process, term, None) {
         return None;
     }
     if let Some(proposal) = question.proposal {

@@ -578,7 +578,12 @@ impl State {
 
     fn promise(&self, call: &Call, term: Term, to: Incarnation) -> Result<Answer, Refusal> {
         call.require_manager()?;
-        if !(self.host.standing).promise_to(to, term, call.volume.log.term()) {
+        // A request from before this log does not ask it, and may be a late one of the manager that has made it.
+        // Its answer only shows the newer record.
+        let asks_this_log =
+            call.revision >= call.volume.log.id.0 || mutant!(late_request_ends_term);
+        let log_term = asks_this_log.then(|| call.volume.log.term());
+        if !(self.host.standing).promise_to(to, term, log_term) {
             return Err(Refusal::Conflict);
         }
         let proposal = self.host.records.proposal(call.volume.id);

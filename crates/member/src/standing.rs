@@ -146,18 +146,18 @@ impl Standing {
     }
 
     /// Promises the term to one process of the manager, unless the term is past or another's. `log_term` is that
-    /// of the log that it asks.
+    /// of the log that it asks, if it asks one.
     ///
     /// Two managers on copies of one database may draw one term. The server then gives that term up, which
     /// its reports tell them, so that they take higher ones.
-    pub fn promise_to(&self, process: Incarnation, term: Term, log_term: Term) -> bool {
+    pub fn promise_to(&self, process: Incarnation, term: Term, log_term: Option<Term>) -> bool {
         if term < self.promised() {
             return false;
         }
         let is_given = (self.promisee.get()).is_some_and(|it| it.0 == term && it.1 != process);
         mutant!(promises_term_twice => let is_given = false);
         // A manager does not ask a log that it has made, so that log's members need not know it.
-        let has_made_log = log_term == term && !mutant!(promises_twins_log);
+        let has_made_log = log_term == Some(term) && !mutant!(promises_twins_log);
         let is_anothers = is_given || has_made_log;
         if is_anothers {
             self.promise(Term(term.0.saturating_add(1)));

@@ -105,11 +105,34 @@ fn a_write_outlives_a_replacement_that_a_restored_manager_makes_again_on_earlier
 }
 
 #[test]
+fn a_late_request_for_a_promise_does_not_cost_a_manager_the_member() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        story.step(Action::Backup);
+        let late = story.delay(Site::Promise, [0], |story| {
+            story.restore(Provenance::Snapshot)
+        });
+        story.takeover();
+        story.go(late);
+
+        // The end of a close needs all five others.
+        story.corrupt(5, Lie::Silent);
+        story.takeover();
+    });
+}
+
+#[test]
 fn a_restored_manager_finishes_a_lost_replacement_unasked() {
     Story::tell(|story| {
         lose_a_replacement(story);
-        assert_eq!(story.member(5), 6);
+        must_have_seated(story, 6);
     });
+}
+
+fn must_have_seated(story: &Story, joiner: u32) {
+    let member = story.member(5);
+    assert_eq!(member, joiner, "a promise is broken: Fork: the last seat");
 }
 
 /// A volume with a write, of which there is a back-up.
@@ -135,12 +158,12 @@ fn one_member_that_has_restarted_shows_a_groups_proposal_beside_a_liar() {
         back_up_a_volume(story);
         story.begin_replacing(5, 6);
         story.ballots(4, 0..4);
-        assert_eq!(story.member(5), 6);
+        must_have_seated(story, 6);
 
         story.corrupt(2, Lie::Deny);
         story.restart([3]);
         replace_after_a_restore(story, [2, 3, 4, 5]);
-        assert_eq!(story.member(5), 6);
+        must_have_seated(story, 6);
     });
 }
 
@@ -152,7 +175,7 @@ fn three_members_do_not_decide_a_groups_record() {
         story.ballots(4, 0..3);
         story.corrupt(2, Lie::Deny);
         replace_after_a_restore(story, [2, 3, 4, 5]);
-        assert_eq!(story.member(5), 7);
+        must_have_seated(story, 7);
     });
 }
 
@@ -166,7 +189,7 @@ fn a_groups_record_is_not_signed_on_promises_alone() {
         story.ballots(3, 0..6);
         story.lose(proposals);
         replace_after_a_restore(story, [0, 1, 2, 3]);
-        assert_eq!(story.member(5), 7);
+        must_have_seated(story, 7);
     });
 }
 
@@ -191,10 +214,10 @@ fn of_two_proposals_for_a_group_a_third_manager_signs_the_later() {
         story.begin_replacing(5, 6);
         story.ballots(2, 0..4);
         replace_after_a_restore(story, [0, 1, 2, 4]);
-        assert_eq!(story.member(5), 7);
+        must_have_seated(story, 7);
 
         replace_after_a_restore(story, [2, 3, 4, 5]);
-        assert_eq!(story.member(5), 7);
+        must_have_seated(story, 7);
     });
 }
 
@@ -250,10 +273,10 @@ fn a_manager_does_not_take_the_promises_to_another_for_its_own() {
 
         let second = story.world.switch_to_manager(first);
         story.ballots(4, 0..6);
-        assert_eq!(story.member(5), 6);
+        must_have_seated(story, 6);
         story.world.switch_to_manager(second);
         story.ballots(4, 0..6);
-        assert_eq!(story.member(5), 6);
+        must_have_seated(story, 6);
         story.lose(checks);
     });
 }
