@@ -74,7 +74,7 @@ fn with_a_proposed_narrowing() -> (World, BTreeSet<GroupId>) {
 #[test]
 fn a_joiner_keeps_its_room_while_the_members_are_asked() {
     let mut world = World::with_volume(6);
-    let slots = world.promised_parts(0) * 5 / 4;
+    let slots = world.promised_parts(0) * 9 / 8;
     set_lies(&mut world, keep_stores_quiet);
     world.add_server("rack-6");
     world.servers[6].usage.slots = slots;

@@ -113,7 +113,8 @@ fn a_late_request_for_a_promise_does_not_cost_a_manager_the_member() {
         let late = story.delay(Site::Promise, [0], |story| {
             story.restore(Provenance::Snapshot)
         });
-        story.takeover();
+        let holder = story.takeover();
+        story.write(holder, 1);
         story.go(late);
 
         // The end of a close needs all five others.
@@ -255,16 +256,15 @@ fn two_managers_of_one_millisecond_do_not_both_replace_a_member() {
     race_for_a_seat(World::restore_twin_manager);
 }
 
-#[test]
-fn a_manager_does_not_take_the_promises_to_another_for_its_own() {
+/// A second manager wants another joiner, and none of its ballots arrives before the first has signed.
+fn decide_in_between(has_first_asked: bool) {
     Story::tell(|story| {
         back_up_a_volume(story);
         let checks = story.hold(Site::Promise, Story::ALL);
         let first = story.world.leader();
         story.begin_replacing(5, 6);
-        story.ballots(1, 0..6);
+        story.ballots(has_first_asked.into(), 0..6);
 
-        // The second manager gets the members' answers to the first, and they get nothing from it.
         let questions = story.hold(Site::Orders, Story::ALL);
         story.restore(Provenance::Snapshot);
         story.begin_replacing(5, 7);
@@ -279,4 +279,14 @@ fn a_manager_does_not_take_the_promises_to_another_for_its_own() {
         must_have_seated(story, 6);
         story.lose(checks);
     });
+}
+
+#[test]
+fn a_manager_proposes_nothing_for_a_group_before_it_has_promises() {
+    decide_in_between(false);
+}
+
+#[test]
+fn a_manager_does_not_take_the_promises_to_another_for_its_own() {
+    decide_in_between(true);
 }
