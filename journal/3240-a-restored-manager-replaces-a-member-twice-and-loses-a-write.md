@@ -13,7 +13,7 @@
 
 **What holds.** Without the second replacement nothing is lost. The holder shows its record to each member that signs, and the closer asks them.
 
-**Open.** We built none of these.
+**Fixed** by the last of these, as [3300](3300-a-groups-members-decide-its-records.md) tells.
 
 | option | why it is not enough, or not small |
 |---|---|
@@ -22,4 +22,4 @@
 | The closer counts a seat of any signed record | It would need the lost record, and the column of a server that is in no group. |
 | A group's record is stored as a proposal, under the members' promise of a term | This is the cure, and [3260](3260-how-groups-records-could-be-kept-from-forking.md) designs it. It changes the protocol and the servers' rows. |
 
-**Test.** `a_write_outlives_a_replacement_that_a_restored_manager_makes_again_with_another_joiner`, which is expected to fail, and `a_write_outlives_a_replacement_of_which_only_its_holder_has_heard`.
+**Test.** `a_write_outlives_a_replacement_that_a_restored_manager_makes_again_with_another_joiner`, and `a_write_outlives_a_replacement_of_which_only_its_holder_has_heard`.

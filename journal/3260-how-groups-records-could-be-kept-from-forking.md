@@ -1,6 +1,6 @@
 # How groups' records could be kept from forking
 
-This is a design. It is not built, and not checked in a model. [The loss](3240-a-restored-manager-replaces-a-member-twice-and-loses-a-write.md) is open.
+This is the first design for [the loss](3240-a-restored-manager-replaces-a-member-twice-and-loses-a-write.md). [3300](3300-a-groups-members-decide-its-records.md) says what was built, and where that differs.
 
 ## The problem
 

@@ -34,4 +34,4 @@ The refusal of lower terms hid `new_log_takes_any_term`, since the overtaken man
 
 ## What remains
 
-Twins count the numbers of new volumes and attachments from the same place, and name the same barriers, until the reports stop them. Twins that ask no server in common are not stopped. [Groups' records](3260-how-groups-records-could-be-kept-from-forking.md) have no such rule at all.
+Twins count the numbers of new volumes and attachments from the same place, and name the same barriers, until the reports stop them. Twins that ask no server in common are not stopped. [Groups' records](3300-a-groups-members-decide-its-records.md) have since come under the same promise, which [had a flaw](3301-a-managers-late-request-ends-its-own-term.md).

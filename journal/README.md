@@ -477,6 +477,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3242](3242-a-detached-program-waits-for-a-restored-manager.md) | A detached program waits for a restored manager |
 | [3260](3260-how-groups-records-could-be-kept-from-forking.md) | How groups' records could be kept from forking |
 | [3261](3261-a-term-is-promised-to-one-process.md) | A term is promised to one process |
+| [3300](3300-a-groups-members-decide-its-records.md) | A group's members decide its records |
+| [3301](3301-a-managers-late-request-ends-its-own-term.md) | A manager's late request ends its own term |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |
 | [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |

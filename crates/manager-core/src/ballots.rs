@@ -65,14 +65,14 @@ fn advance(registry: &mut Registry, liveness: &Liveness, id: GroupId) -> bool {
         }
     }
     registry.propose_group(id);
-    mutant!(signs_unstored_groups) || has_quorum(registry, liveness, id)
+    has_quorum(registry, liveness, id)
 }
 
 fn has_quorum(registry: &Registry, liveness: &Liveness, id: GroupId) -> bool {
     let change = registry.change_of(id).filter(|_| registry.may_change(id));
     change.is_some_and(|change| {
-        let skips = mutant!(proposes_unpromised_groups) && change.proposal().is_none()
-            || mutant!(signs_unstored_groups) && change.proposal().is_some();
-        skips || liveness.some_vouch_for(registry, registry.group(id), |it| change.has_answered(it))
+        mutant!(proposes_unpromised_groups => if change.proposal().is_none() { return true });
+        mutant!(signs_unstored_groups => if change.proposal().is_some() { return true });
+        liveness.some_vouch_for(registry, registry.group(id), |it| change.has_answered(it))
     })
 }

@@ -103,10 +103,14 @@ impl World {
         }
     }
 
+    pub(crate) fn is_group_changing(&self) -> bool {
+        self.manager().is_some_and(|it| it.is_changing(GroupId(1)))
+    }
+
     /// Lets the first group's change end, if these servers are enough for that.
     pub(crate) fn finish_group_change(&mut self, servers: &[ServerId]) {
         for _ in 0..MAX_BALLOT_EXCHANGES {
-            if self.manager().is_some_and(|it| it.is_changing(GroupId(1))) {
+            if self.is_group_changing() {
                 self.exchange_ballots(servers);
             }
         }
