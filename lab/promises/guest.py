@@ -18,6 +18,7 @@ from typing import NamedTuple
 from urllib.parse import parse_qs, urlparse
 
 sys.path.insert(1, str(Path(__file__).resolve().parent.parent / "audit"))
+import one_guest
 import record
 from nbd import READ, REQUEST, REQUEST_MAGIC, TRIM, WRITE, WRITE_ZEROES, Lost, Refused, dial_as_new_guest
 
@@ -55,7 +56,7 @@ class Link:
             if address.port:
                 self.reader, self.writer = await asyncio.open_connection(address.hostname, address.port)
             else:
-                dial = dial_as_new_guest if is_sharer else asyncio.open_unix_connection
+                dial = dial_as_new_guest if is_sharer else one_guest.dial
                 self.reader, self.writer = await dial(parse_qs(address.query)["socket"][0])
         except OSError as error:
             raise Lost from error

@@ -14,6 +14,7 @@ from collections import Counter
 
 import guest  # It puts lab/audit on the path.
 import judge
+import one_guest
 import record
 import storms
 from cluster import Broken
@@ -186,7 +187,7 @@ class Rig(storms.RelayedCluster):
         settings |= {"history": str(self.history), "attachments": attachments or self.attached, "patience": PATIENCE_SECONDS}
         with open(self.directory / "load.log", "a") as log:
             command = [sys.executable, guest.__file__, json.dumps(settings)]
-            self.processes[name] = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            self.processes[name] = one_guest.start_load(command, stdout=subprocess.PIPE, stderr=log)
         self.processes[name].stdout.readline()
         return name
 
