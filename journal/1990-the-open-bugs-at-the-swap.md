@@ -33,7 +33,7 @@ The test is `a_snapshot_of_a_busy_volume_costs_at_most_twice_what_has_changed`.
 ## Many volumes on small disks get ENOSPC before the disks are 80% full
 
 Each volume keeps a reserve for its cleaner and its closer. With sixteen volumes on disks of 140 MiB, those take more than a fifth. Only new blocks are refused.
-The test is `nor_does_it_fail_on_small_disks`.
+The test is `nor_does_it_fail_on_small_disks`. [The promise now names that charge](3360-one-rule-says-who-may-be-refused-room.md).
 
 ## A write to a shared volume is refused as full while another volume has space to spare
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent test that checked recorded requests against every promise, by a model.
 
-**Open.** The cause was read in the code, and the fix below is an untried proposal.
+**Fixed** by [one rule](3360-one-rule-says-who-may-be-refused-room.md): the snapshot is refused. What follows was written before that.
 
 - **Kind:** errors to a guest. It is the first easing below, played. **Promise:** P35.
 - **Trigger:** no fault. Full disks, and one trim between each snapshot and the next. Trim 61 fails. With a reader attached, the volume's quota also grew from 89.5 to 93 MiB, which looks like the closers' reserve. A bystander's closes still ended.
@@ -13,4 +13,4 @@
 A trim between two snapshots frees nothing, and both versions of the index must be stored. On finite disks, therefore, either some snapshot or some trim must fail. To refuse the snapshot, the manager would need the
 holder's count of its reserves, and a rule for a snapshot that is already pending. That was not built.
 
-**Test.** `lab/reproducers/finds/history/a_trim_gets_enospc_after_snapshots_on_full_disks.py`, which is expected to fail.
+**Test.** `lab/reproducers/finds/history/a_trim_gets_enospc_after_snapshots_on_full_disks.py`.

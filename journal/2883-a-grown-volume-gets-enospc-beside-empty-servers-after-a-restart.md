@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [2706](2706-a-grown-volume-gets-enospc-beside-empty-servers.md) keeps its wish for the holder's room only in memory. A cure would derive that from the record.
 
-**Open.** The cause was read in the code, and no fix has been tried.
+**Fixed** by [one rule](3360-one-rule-says-who-may-be-refused-room.md): a starting manager finds such volumes in their records.
 
-**Test.** `lab/reproducers/finds/suspects/a_grown_volume_gets_enospc_beside_empty_servers_after_a_restart.py`, which is expected to fail.
+**Test.** `a_grown_volume_uses_its_new_groups_though_the_manager_restarts`.

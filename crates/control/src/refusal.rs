@@ -22,7 +22,7 @@ pub enum RefusalKind {
     InUse,
     /// The volume is not attached to the caller.
     NotAttached,
-    /// There are too few servers or failure domains.
+    /// There are too few servers or failure domains, or there is too little room.
     NoPlacement,
     /// The manager cannot do it now.
     Unavailable,

@@ -200,7 +200,7 @@ impl LogPlacer<'_> {
             .log
             .seat_of(server)
             .map_or(0, |_| volume.log.quota_bytes);
-        self.quotas.free_log_bytes(self.registry, server) + own_bytes
+        self.quotas.promises.free_log_bytes(self.registry, server) + own_bytes
     }
 
     /// A log gets less than its equal share, and a part of what is left, so that further volumes can be
@@ -434,7 +434,7 @@ impl LogPlacer<'_> {
         let has_room = |&it: &ServerId| {
             self.liveness[it].is_up()
                 && !(is_undersized(self.registry, it)
-                    && self.quotas.free_parts(self.registry, it) == 0)
+                    && self.quotas.promises.free_parts(self.registry, it) == 0)
         };
         let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
         volume.is_shared()

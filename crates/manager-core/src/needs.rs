@@ -1,10 +1,10 @@
-//! How much space a volume needs, as far as its record tells.
+//! What a volume is charged, which follows from its record alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Share, Volume};
+use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, Share, Volume};
 use stonework_volume::{
-    committed_parts, excess_garbage_parts, live_parts, quota_beside_pins, quota_parts,
-    rollback_quota_parts, working_quota_parts,
+    committed_parts, excess_garbage_parts, live_parts, min_cleaning_parts, quota_beside_pins,
+    quota_parts, rollback_quota_parts, working_quota_parts,
 };
 
 /// Some of one server's space.
@@ -40,7 +40,17 @@ pub(crate) fn need(volume: &Volume, live_parts: u64) -> u64 {
     working_quota_parts(volume, live_parts * part_blocks(volume)).max(rollback_quota_parts(volume))
 }
 
-/// The same once every block has been written anew.
+/// The part of the charge that trims need. A holder's do without the cleaner's reserve, so a snapshot may take
+/// that. A shared log cannot keep its room for trims alone.
+pub(crate) fn trim_charge(volume: &Volume, mode: Mode) -> u64 {
+    let live_parts = live_parts(volume);
+    match mode {
+        Mode::Shared => need(volume, live_parts),
+        _ => need(volume, live_parts) - min_cleaning_parts(live_parts) + min_cleaning_parts(0),
+    }
+}
+
+/// The need once every block has been written anew.
 pub(crate) fn full_need(volume: &Volume) -> u64 {
     quota_beside_pins(volume, volume.blocks(), volume.blocks())
 }

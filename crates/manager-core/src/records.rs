@@ -381,7 +381,7 @@ impl Records {
             return;
         }
         if let Some(next) = (parts.loss_of_members(id))
-            .or_else(|| parts.registry.change_of_pins(id, &work.noticed))
+            .or_else(|| parts.change_of_pins(id, &work.noticed))
             .or_else(|| parts.spreading(id))
             .or_else(|| self.regroupings.next_record(parts.registry, id))
         {
@@ -602,7 +602,7 @@ impl Parts<'_> {
     }
 
     fn propose(&mut self, next: Volume, cause: Cause, sender: Option<Sender>) -> Stage {
-        self.quotas.handle_proposal(self.registry, &next);
+        self.quotas.promises.handle_proposal(self.registry, &next);
         Stage::Proposing {
             closing_quorum: self.send_proposal(&next),
             next: next.into(),
@@ -747,6 +747,12 @@ impl Parts<'_> {
             return Some(next::leave_remnant(volume, plan));
         };
         Some(next::roll_back(volume, pin, plan).expect("no pin goes before a rollback"))
+    }
+
+    fn change_of_pins(&mut self, id: VolumeId, noticed: &[PinId]) -> Option<Volume> {
+        let mut next = self.registry.change_of_pins(id, noticed)?;
+        self.quotas.charge_pins(self.registry, &mut next);
+        Some(next)
     }
 
     /// With more groups, a commit may take more parts for the index.
@@ -905,6 +911,7 @@ impl Parts<'_> {
         } else if self.registry.is_current() {
             self.quotas.top_up(self.registry, &mut next);
         }
+        self.quotas.charge_pins(self.registry, &mut next);
         (self.quotas).give_owed_room(self.registry, &mut next, self.liveness.now());
         Some(next)
     }

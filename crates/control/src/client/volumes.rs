@@ -379,6 +379,6 @@ impl ManagerClient {
 }
 
 fn lost_snapshot() -> Error {
-    let message = "another command has deleted the snapshot, or the manager has lost track of it";
+    let message = "another command has deleted the snapshot, the disks have filled, or the manager has lost track of it";
     (Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework snap ls`")).into()
 }

@@ -199,7 +199,8 @@ impl Manager {
             ListVolumes { after } => return Ok(Reply::Volumes(self.views().volumes(after))),
 
             CreateSnapshot(name) => {
-                let volume = snapshots::create(registry, &name, self.wall_clock.as_secs())?;
+                let volume =
+                    snapshots::create(registry, liveness, &name, self.wall_clock.as_secs())?;
                 self.upkeep.review_now(volume);
                 return self.list_snapshots(&name.volume);
             }

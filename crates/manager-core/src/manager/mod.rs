@@ -462,7 +462,9 @@ impl Manager {
         self.records.check_more(&self.registry);
         self.loads.advance(now);
         for server in self.liveness.servers() {
-            self.quotas.release(&self.registry, &self.liveness, server);
+            self.quotas
+                .promises
+                .release(&self.registry, &self.liveness, server);
         }
         self.records.unpark();
         self.upkeep.review_more(&self.registry, &self.liveness);

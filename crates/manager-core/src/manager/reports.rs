@@ -130,7 +130,11 @@ impl Manager {
             }
         }
 
-        if self.quotas.release(&self.registry, &self.liveness, server) {
+        if self
+            .quotas
+            .promises
+            .release(&self.registry, &self.liveness, server)
+        {
             self.records.unpark();
         }
         if self.liveness[server].is_admitted() && !was_admitted {

@@ -570,7 +570,7 @@ impl Plan<'_> {
     fn has_room(&self, group: &Group, server: ServerId) -> bool {
         self.space
             .has_room(server, self.space.shard_bytes(group.id))
-            && self.quotas.free_parts(self.registry, server)
+            && self.quotas.promises.free_parts(self.registry, server)
                 >= self.registry.volumes_in(group.id).quota_parts
     }
 

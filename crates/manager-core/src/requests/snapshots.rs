@@ -4,11 +4,13 @@ use stonework_control::{Refusal, RefusalKind, Role, SnapshotName, is_unfinished_
 use stonework_map::{Pin, VolumeId};
 
 use crate::audit::audit;
-use crate::names;
+use crate::liveness::Liveness;
 use crate::registry::Registry;
+use crate::{names, quotas};
 
 pub(crate) fn create(
     registry: &mut Registry,
+    liveness: &Liveness,
     name: &SnapshotName,
     now_seconds: u64,
 ) -> Result<VolumeId, Refusal> {
@@ -41,6 +43,14 @@ pub(crate) fn create(
             Pin::MAX
         );
         return Err(Refusal::new(RefusalKind::InUse, message).hint("delete some first"));
+    }
+    if !quotas::has_room_for_snapshot(registry, liveness, volume) {
+        let message = format!(
+            "the disks are full, and a snapshot would leave {} no room to trim",
+            name.volume
+        );
+        let hint = "delete snapshots or volumes, or add servers";
+        return Err(Refusal::new(RefusalKind::NoPlacement, message).hint(hint));
     }
 
     audit!(

@@ -8,8 +8,8 @@
 //! `FULL_CLUSTER_SEEDS=100..200` plays other seeds than the usual few. From 2,000,000 on, the code is 8+4.
 //! In the million before, hosts take all the quota that they can, and litter it before they crash.
 //!
-//! From 3,000,000 on, the code is 4+2 again, and snapshots come and go. A change of blocks that one keeps may be
-//! refused too. Each snapshot must be taken and keep its contents, and its deletion must give the space back.
+//! From 3,000,000 on, the code is 4+2 again, and snapshots come and go. A write of blocks that one keeps may be
+//! refused too, and so may a snapshot. Each other one must be taken and keep its contents, and its deletion must give the space back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -320,7 +320,7 @@ impl Search {
                     let owner = &self.tenants[tenant];
                     let is_kept = owner.kept.range(units.clone()).next().is_some();
                     assert!(
-                        is_new || owner.has_had_snapshot && is_kept,
+                        is_new || byte != 0 && owner.has_had_snapshot && is_kept,
                         "no new or kept block of {} was refused\n{}",
                         owner.name,
                         self.world.describe()
@@ -421,7 +421,10 @@ impl Search {
                 self.created += 1;
                 let tenant = &mut self.tenants[index];
                 let name = format!("{}@s{}", tenant.name, self.created);
-                self.world.admin(create_snapshot(&name)).unwrap();
+                if let Err(refusal) = self.world.admin(create_snapshot(&name)) {
+                    assert_eq!(refusal, RefusalKind::NoPlacement);
+                    continue;
+                }
 
                 let mut contents =
                     BTreeMap::from_iter(tenant.data.iter().map(|(&unit, &byte)| (unit, [byte; 2])));

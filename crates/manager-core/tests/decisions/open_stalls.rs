@@ -239,7 +239,6 @@ fn a_volume_is_read_after_a_rollback_just_after_two_servers_have_hung() {
     read_after_a_rollback_beside_two_hung_servers(false);
 }
 
-/// The manager keeps its wish for the holder's room only in memory.
 fn fill_a_volume_that_grew_while_its_host_was_deaf(has_manager_restarted: bool) {
     let mut world = World::with_disks(9, 200, 8 * MIB);
     world.create_on(A, "v", 4 * MIB);
@@ -265,7 +264,6 @@ fn a_grown_volume_uses_its_new_groups_though_its_host_hears_late() {
 }
 
 #[test]
-#[should_panic(expected = "some servers stay empty")]
 fn a_grown_volume_uses_its_new_groups_though_the_manager_restarts() {
     fill_a_volume_that_grew_while_its_host_was_deaf(true);
 }

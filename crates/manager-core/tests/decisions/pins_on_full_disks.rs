@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use stonework_control::VolumeSpec;
 use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, VolumeSpec};
 use stonework_volume::{Error, Progress, Request};
 
 use crate::clones::{check, open, roll_back};
@@ -249,4 +249,67 @@ fn a_sharer_is_not_refused_the_room_that_another_volume_can_spare() {
         fill_from(&mut world, end) < end + 256,
         "refused although another volume could spare the room"
     );
+}
+
+/// Takes a snapshot after each trim of one block, and returns how many the manager has let it ask for.
+fn trim_between_snapshots(world: &mut World) -> usize {
+    let trim_and_ask = |index: &u64| {
+        let outcome = change(world, 2 * index..2 * index + 1, 0);
+        assert_eq!(outcome, Ok(()), "a promise is broken: Stall: a trim");
+        let answer = world.admin(create_snapshot(&format!("v@s{index}")));
+        world.await_snapshots("v");
+        let refusal = answer.err();
+        assert!(refusal.is_none_or(|it| it == RefusalKind::NoPlacement));
+        refusal.is_none()
+    };
+    (0..80).filter(trim_and_ask).count()
+}
+
+#[test]
+fn on_full_disks_a_snapshot_is_refused_and_not_the_trim_after_it() {
+    let mut world = World::with_disks(6, 120, 8 * MIB);
+    world.create_on(A, "v", 64 * MIB);
+    let end = fill_from(&mut world, 0);
+    assert!((1..80).contains(&trim_between_snapshots(&mut world)));
+
+    for block in (200..end).step_by(7) {
+        change(&mut world, block..block + 1, 0).unwrap();
+    }
+    change(&mut world, 0..end, 0).unwrap();
+}
+
+#[test]
+fn a_snapshot_is_not_refused_the_room_that_another_volume_has_only_borrowed() {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    world.create_on(B, "w", 64 * MIB);
+    world.create_on(A, "v", 64 * MIB);
+    world.fill(A, "v", 32, 1).unwrap();
+    assert_eq!(trim_between_snapshots(&mut world), 80);
+}
+
+#[test]
+fn a_snapshot_is_called_off_if_its_room_goes_before_it_is_taken() {
+    let mut world = World::with_disks(6, 120, 8 * MIB);
+    world.create_on(A, "v", 64 * MIB);
+    fill_from(&mut world, 0);
+    trim_between_snapshots(&mut world);
+    let resize_disks = |world: &mut World, slots| {
+        (world.servers.iter_mut()).for_each(|it| it.usage.slots = slots);
+        world.run(2 * SECOND);
+    };
+
+    for index in 0..10 {
+        let outcome = change(&mut world, 1000 + index..1001 + index, 0);
+        assert_eq!(outcome, Ok(()), "a promise is broken: Stall: a trim");
+        world.hosts[A].is_paused = true;
+        resize_disks(&mut world, 130);
+
+        world
+            .admin(create_snapshot(&format!("v@late{index}")))
+            .unwrap();
+        resize_disks(&mut world, 120);
+        world.hosts[A].is_paused = false;
+        world.await_snapshots("v");
+    }
+    assert!(world.snapshots("v").iter().all(|it| it.0 != "late9"));
 }

@@ -387,7 +387,7 @@ fn a_snapshot_of_a_volume_that_fills_the_disks_refuses_overwrites_until_it_goes(
 }
 
 #[test]
-fn trims_between_snapshots_on_full_disks_fail_and_do_not_wait() {
+fn trims_between_snapshots_on_full_disks_go_on_and_a_snapshot_is_refused() {
     for is_shared in [false, true] {
         let mut world = World::with_disks(6, 160, 8 * MIB);
         world.create_on(A, "v", 64 * MIB);
@@ -397,10 +397,13 @@ fn trims_between_snapshots_on_full_disks_fail_and_do_not_wait() {
             (A..=B).for_each(|host| world.share(host, "v"));
         }
         let refusal = (0..200).find_map(|number| {
-            world.snap(&format!("v@{number}"));
-            change(&mut world, A, number * 4096, 4096, 0).err()
+            let refusal = world.admin(create_snapshot(&format!("v@{number}"))).err();
+            world.await_snapshots("v");
+            change(&mut world, A, number * 4096, 4096, 0).unwrap();
+            refusal
         });
-        assert_eq!(refusal, Some(Error::Full));
+        assert_eq!(refusal, Some(RefusalKind::NoPlacement));
+        (200..400).for_each(|at| change(&mut world, A, at * 8192, 4096, 0).unwrap());
 
         world.attach(B, "v", true).unwrap();
         world.open(B, "v");

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The disks are full. A guest trims one whole block between each snapshot and the next.
 
-Every trim must succeed (P35). With `control` no snapshot is taken.
+Every trim must succeed (P35), so sooner or later the snapshots are refused. With `control` no snapshot is taken.
 """
 
 from history_kit import IS_CONTROL, fill, run
@@ -14,7 +14,8 @@ def main() -> None:
         fill(guest)
         for index in range(100):
             if not IS_CONTROL:
-                c.sh("snap", "create", f"v@s{index}")
+                answer = c.sh("snap", "create", f"v@s{index}", check=False)
+                assert "error" not in answer or index > 0 and "the disks are full" in answer, answer
             if errno := guest.trim(index * 8192, 4096):
                 verdict(True, f"trim number {index + 1} fails with errno {errno}")
         verdict(False, "a trim fails")

@@ -1,51 +1,44 @@
-//! How the servers' space is promised to volumes.
+//! How the servers' space is promised to volumes. Volumes are thin, and one rule says who may be refused:
 //!
-//! A server refuses only what would pass a volume's quota, so the quotas on one server must fit its
-//! disk. Volumes are thin, so a quota starts at nothing and is raised as its holder asks. What a holder
-//! *needs* for new blocks is granted while there is any room. What it *wishes* for, to make cleaning
-//! cheap, is granted only up to a fair share of the spare space. A need for much more than the volume
-//! stores is granted too, but can be won back as a wish can.
+//! > A volume's *charge* follows from its signed record alone. Only an act that raises a charge may be refused,
+//! > and only if the charges would not fit. All other quota is a *loan*.
+//!
+//! The [charge](crate::needs) is the least quota in which the volume can be overwritten and trimmed for ever. New
+//! blocks and snapshots raise it. What a holder *needs* for those is granted while there is any room, and loans
+//! are recalled to make more. What it *wishes* for is lent only up to a [fair share](loans) of the spare space.
+//! A need for much more than the volume stores is granted too, but can be recalled as a loan can.
 //!
 //! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
 //! quota falls only in a record that ends a log, when there are none. To win space back from a live
 //! holder, the manager has it clean its garbage away, and then leave its log. The steward cleans an idle volume.
-//!
-//! **Invariant.** No quota is raised beyond what each member has left after the signed records, the
-//! proposed ones, and the lowered ones that the member has yet to act on. Only an
-//! [undersized](crate::small_disks) member is left out.
+
+mod disks;
+mod loans;
+mod promises;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::is_temporary_snapshot_name;
-use stonework_map::{Mode, ServerId, Share, Volume, VolumeId};
+use stonework_ledger::next;
+use stonework_map::{Mode, PinId, ServerId, Share, Volume, VolumeId};
 use stonework_mutant::mutant;
 pub(crate) use stonework_volume::quota_parts;
-use stonework_volume::{cleanable_parts, committed_parts, live_parts};
+use stonework_volume::{cleanable_parts, committed_parts, live_parts, rewrite_parts};
 
-use crate::liveness::{Liveness, MAX_SILENCE};
-use crate::needs::{
-    Needs, Space, full_need, held_parts, need, parts_for, settled_quota_parts, size_parts,
+use self::disks::{FULL_MARGIN_PARTS, Purpose, is_binding};
+pub(crate) use self::disks::{
+    is_full, is_nearly_full, is_out_of_room, is_outgrown, room_parts, usable_log_bytes,
+    usable_parts,
 };
-use crate::registry::{Intent, Registry, log_members, members, sources};
-use crate::small_disks::is_undersized;
-
-/// So many parts of a disk are not promised to holders, within these shares. Only the steward may borrow them.
-const CLOSERS_PARTS: u64 = 384;
-const MIN_PROMISED_PERCENT: u64 = 97;
-const MAX_PROMISED_PERCENT: u64 = 99;
-
-/// The holders on one server are given room for at least this many bytes of writes between them, ahead
-/// of their need, so that their guests do not notice a manager's restart.
-const MIN_AHEAD_BYTES: u64 = 512 << 20;
-
-/// A large disk gives this fraction of itself instead, but no holder gets more than these bytes.
-const AHEAD_FRACTION: u64 = 256;
-const MAX_AHEAD_BYTES: u64 = 8 << 30;
-
-/// No holder gets less, or the first writes of a whole fleet would wait for the manager, one after another.
-const FIRST_WRITES_BYTES: u64 = 2 << 20;
+use self::loans::{FIRST_WRITES_BYTES, ahead_parts, fair_parts};
+use self::promises::{Promises, cut, fits_beside_charges};
+use crate::liveness::Liveness;
+use crate::needs::{
+    full_need, held_parts, need, parts_for, settled_quota_parts, size_parts, trim_charge,
+};
+use crate::registry::{Registry, members};
 
 /// How often idle volumes are searched for garbage, and those that could give nothing are forgiven.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
@@ -60,12 +53,7 @@ const RECLAIMING_PATIENCE: Duration = Duration::from_secs(120);
 const ROUNDS_PER_SERVER: usize = 8;
 const SLOW_ROUND: Duration = Duration::from_secs(3);
 
-const MIN_ROW_BYTES: u64 = 512 << 10;
-
 const QUIET_TIME: Duration = Duration::from_secs(5);
-
-/// A server with less room than this refuses a large write.
-const FULL_MARGIN_PARTS: u64 = 16;
 
 /// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
 /// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
@@ -74,16 +62,6 @@ pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
         true => u64::MAX / 2,
         false => 2 * full_need(volume),
     }
-}
-
-/// Space that the registry's records do not promise, and that is not free all the same.
-struct Hold {
-    volume: VolumeId,
-    revision: u64,
-    space: Space,
-    /// `None` while the record that takes the space is a proposal. Otherwise a record has given the space
-    /// up, and this is how long the server gets to say that it has acted on that.
-    until: Option<Instant>,
 }
 
 /// One round of winning a volume's spare space back.
@@ -102,9 +80,7 @@ struct Shrinking {
 
 #[derive(Default)]
 pub(crate) struct Quotas {
-    holds: BTreeMap<ServerId, Vec<Hold>>,
-    /// The servers at which each volume's proposals have holds.
-    proposed_on: BTreeMap<VolumeId, BTreeSet<ServerId>>,
+    pub(crate) promises: Promises,
     /// What each holder has been granted of its need since its last commit, as far as that is credible.
     needs: BTreeMap<VolumeId, u64>,
     /// The volumes whose spare space is wanted back.
@@ -129,24 +105,6 @@ pub(crate) struct Quotas {
     refused: BTreeSet<VolumeId>,
 }
 
-/// What a quota is raised for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Wish,
-    Need,
-    Close,
-}
-
-/// Whether quotas must fit the server. One that is given up may be gone, and must not hold up the others.
-/// No wish overfills a server that still has room for the data.
-fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
-    let may_overflow = || {
-        purpose != Purpose::Wish || needed_parts(registry, server) >= usable_parts(registry, server)
-    };
-    registry.servers[&server].intent != Intent::Abandon
-        && !(is_undersized(registry, server) && may_overflow())
-}
-
 /// A snapshot makes overwrites need new space. Nobody has chosen that for one that a command has taken for
 /// itself, so the command fails rather than the guest.
 fn delete_temporary_snapshots(registry: &mut Registry, volume: VolumeId) {
@@ -164,43 +122,47 @@ fn delete_temporary_snapshots(registry: &mut Registry, volume: VolumeId) {
     }
 }
 
+/// Whether the volume has room for trims after a snapshot. That freezes the next commit, which may have all
+/// that the members store, another pack and a new index.
+pub(crate) fn has_room_for_snapshot(
+    registry: &Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+) -> bool {
+    let volume = registry.volume(id);
+    let mut pinned = volume.clone();
+    next::pin(&mut pinned, PinId::default());
+    if !volume.is_idle() {
+        let uncommitted =
+            stored_parts(registry, liveness, volume).saturating_sub(held_parts(volume));
+        pinned.shares[0].pinned.parts += uncommitted + 1 + rewrite_parts(volume);
+    }
+    let charge_parts = trim_charge(&pinned, registry.mode(id));
+    !may_judge_snapshots(registry, volume)
+        || charge_parts <= quota_parts(volume)
+        || fits_beside_charges(registry, volume, charge_parts)
+        || mutant!(snapshots_take_the_reserves)
+}
+
+/// A snapshot of a volume that has stored nothing freezes nothing.
+fn may_judge_snapshots(registry: &Registry, volume: &Volume) -> bool {
+    held_parts(volume) > 0 && registry.is_current() && registry.overrides.quota.is_none()
+}
+
 /// The space is held by others, who are about to give it back.
 pub(crate) struct Reclaiming;
 
 impl Quotas {
-    /// A proposal that the last manager has left may yet be signed, so its space stays set aside.
+    /// The last manager's wishes are lost, so what it would recall follows from the records.
     pub(crate) fn new(registry: &Registry) -> Self {
-        let mut quotas = Self::default();
-        for entry in registry.volumes.values() {
-            quotas.hold(entry.proposed_space.clone(), &entry.record, None);
+        let mut quotas = Self {
+            promises: Promises::new(registry),
+            ..Self::default()
+        };
+        for &id in registry.kept_volumes() {
+            quotas.make_way_for_new_shares(registry, registry.volume(id));
         }
         quotas
-    }
-
-    /// The parts that the server can still promise to holders.
-    pub(crate) fn free_parts(&self, registry: &Registry, server: ServerId) -> u64 {
-        usable_parts(registry, server).saturating_sub(self.promised_parts(registry, server))
-    }
-
-    /// The bytes that the server can still promise to logs.
-    pub(crate) fn free_log_bytes(&self, registry: &Registry, server: ServerId) -> u64 {
-        let held_bytes: u64 = self.held(server).map(|it| it.log_bytes).sum();
-        usable_log_bytes(registry, server)
-            .saturating_sub(registry.logs_on(server).quota_bytes + held_bytes)
-    }
-
-    fn promised_parts(&self, registry: &Registry, server: ServerId) -> u64 {
-        let groups = (registry.groups_of(server)).chain(registry.coming_groups(server));
-        let quotas = groups.map(|it| registry.volumes_in(it.id).quota_parts);
-        quotas.chain(self.held(server).map(|it| it.parts)).sum()
-    }
-
-    fn held(&self, server: ServerId) -> impl Iterator<Item = Space> {
-        self.holds
-            .get(&server)
-            .into_iter()
-            .flatten()
-            .map(|it| it.space)
     }
 
     /// Raises the quotas in a volume's `next` record. It fails if none of the need can be met until others
@@ -234,9 +196,12 @@ impl Quotas {
                 true => Purpose::Close,
                 false => Purpose::Need,
             };
-            self.raise(registry, &mut granted, borrowed_parts, purpose);
+            self.promises
+                .raise(registry, &mut granted, borrowed_parts, purpose);
         }
-        let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
+        let short = self
+            .promises
+            .raise(registry, &mut granted, needed_parts, Purpose::Need);
         // No sharer can read while a close waits.
         let may_wait = next.is_shared() || !is_sharing && registry.mode(next.id) == Mode::Sole;
         if self.reclaim(registry, &short, Some(next.id))
@@ -263,7 +228,38 @@ impl Quotas {
     /// Raises the quotas to what the volume's data needs, as far as there is room.
     pub(crate) fn restore_reserves(&self, registry: &Registry, next: &mut Volume) {
         if registry.is_current() {
-            self.raise(registry, next, self.least_parts(next), Purpose::Need);
+            self.promises
+                .raise(registry, next, self.least_parts(next), Purpose::Need);
+        }
+    }
+
+    /// Raises the quotas in a record that adds pins, since those freeze the garbage and the index that the
+    /// reserves had room for. A snapshot that would leave no room for trims is called off, before anybody is
+    /// told that it is taken. [`has_room_for_snapshot`] has refused nearly all such.
+    pub(crate) fn charge_pins(&mut self, registry: &mut Registry, next: &mut Volume) {
+        let volume = registry.volume(next.id);
+        let added = (next.pins.iter()).filter(|pin| volume.pins.iter().all(|it| it.id != pin.id));
+        let added = Vec::from_iter(added.map(|it| it.id));
+        if added.is_empty() || !may_judge_snapshots(registry, next) {
+            return;
+        }
+
+        let charge_parts = trim_charge(next, registry.mode(next.id));
+        let short = (self.promises).raise(registry, next, charge_parts, Purpose::Need);
+        if short.is_empty() || fits_beside_charges(registry, volume, charge_parts) {
+            self.reclaim(registry, &short, Some(next.id));
+            return;
+        }
+        mutant!(snapshots_take_the_reserves => return);
+        for id in added {
+            if !registry.volumes[&next.id].deleted_snapshots.contains(&id) {
+                let volume = &registry.volumes[&next.id].name;
+                tracing::warn!(
+                    volume,
+                    "calling a snapshot off, since the disks have filled"
+                );
+                registry.want_snapshot_deleted(next.id, id);
+            }
         }
     }
 
@@ -271,11 +267,14 @@ impl Quotas {
     /// its old ones. Those groups would starve, so the volume gives its spare space back, and asks anew.
     pub(crate) fn make_way_for_new_shares(&mut self, registry: &Registry, next: &Volume) {
         let volume = registry.volume(next.id);
-        let added = (next.shares.iter()).filter(|it| volume.share(it.group).is_none());
+        let most_parts = next.shares.iter().map(|it| it.quota_parts).max();
+        let is_new =
+            |it: &&Share| next.held_parts(it) == 0 && Some(2 * it.quota_parts) < most_parts;
+        let added = next.shares.iter().filter(is_new);
         let mut servers = added.flat_map(|it| members(registry.group(it.group)));
         let spare_parts = self.yield_parts(volume);
         if spare_parts > FULL_MARGIN_PARTS
-            && servers.any(|it| self.free_parts(registry, it) < spare_parts)
+            && servers.any(|it| self.promises.free_parts(registry, it) < spare_parts)
         {
             self.begin_round(volume);
         }
@@ -317,7 +316,9 @@ impl Quotas {
         let is_fixed = registry.overrides.quota.is_some();
         if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) && !is_fixed {
             let due_parts = wished_parts.min(fair_parts(registry, next, needed_parts));
-            let short = self.raise(registry, next, due_parts, Purpose::Wish);
+            let short = self
+                .promises
+                .raise(registry, next, due_parts, Purpose::Wish);
             let share_parts = due_parts.saturating_sub(need(next, live_parts(next)));
             if quota_parts(next) + share_parts / 4 < due_parts {
                 self.contested.extend(short);
@@ -343,55 +344,6 @@ impl Quotas {
         }
     }
 
-    /// Raises the lowest quotas towards this sum. If it is not reached, returns the servers that are full.
-    fn raise(
-        &self,
-        registry: &Registry,
-        next: &mut Volume,
-        target_parts: u64,
-        purpose: Purpose,
-    ) -> Vec<ServerId> {
-        let mut left = BTreeMap::new();
-        let raised = excess(registry, next, registry.volume(next.id));
-        for server in next
-            .shares
-            .iter()
-            .flat_map(|it| sources(registry.group(it.group)).chain(registry.newcomer(it.group)))
-        {
-            let limit_parts = match purpose {
-                _ if !is_binding(registry, server, purpose) => u64::MAX,
-                Purpose::Close => registry.servers[&server].capacity.slots,
-                _ => usable_parts(registry, server),
-            };
-            let taken_parts = self.promised_parts(registry, server)
-                + raised.get(&server).map_or(0, |it| it.parts);
-            left.insert(server, limit_parts.saturating_sub(taken_parts));
-        }
-
-        while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
-            let shares = next.shares.len() as u64;
-            let room = |share: &Share| {
-                (registry.members_to_be(share.group))
-                    .map(|it| left[&it])
-                    .min()
-                    .unwrap_or(0)
-            };
-            let open = next.shares.iter_mut().filter(|share| room(share) > 0);
-            let Some(share) = open.min_by_key(|share| share.quota_parts) else {
-                left.retain(|_, parts| *parts == 0);
-                return left.into_keys().collect();
-            };
-
-            // Groups share their servers, so the first must not take all the room.
-            let step_parts = missing_parts.min(room(share)).div_ceil(shares);
-            share.quota_parts += step_parts;
-            for server in registry.members_to_be(share.group) {
-                left.entry(server).and_modify(|parts| *parts -= step_parts);
-            }
-        }
-        Vec::new()
-    }
-
     /// Asks for the spare space of the holders on these servers. Returns whether any is on its way.
     pub(crate) fn reclaim(
         &mut self,
@@ -409,12 +361,10 @@ impl Quotas {
             self.press(registry, server, can_give);
         }
 
-        let mut holds = servers.iter().filter_map(|it| self.holds.get(it)).flatten();
         let volumes = servers.iter().flat_map(|&it| volumes_on(registry, it));
         let others = volumes.filter(|&id| Some(id) != except);
         let mut rounds = others.filter_map(|id| self.shrinking.get(&id));
-        holds.any(|hold| hold.until.is_some() && hold.space.parts > 0)
-            || rounds.any(|it| !it.is_overdue)
+        servers.iter().any(|&it| self.promises.is_freeing(it)) || rounds.any(|it| !it.is_overdue)
     }
 
     /// Begins rounds for some of the server's volumes that `can_give`.
@@ -551,7 +501,7 @@ impl Quotas {
     fn relieve_shrunken(&mut self, registry: &Registry) {
         for id in std::mem::take(&mut self.shrunken) {
             let slots = registry.servers.get(&id).map(|it| it.capacity.slots);
-            if slots.is_some_and(|slots| self.promised_parts(registry, id) > slots)
+            if slots.is_some_and(|slots| self.promises.promised_parts(registry, id) > slots)
                 && is_binding(registry, id, Purpose::Wish)
                 && self.reclaim(registry, &[id], None)
             {
@@ -659,21 +609,6 @@ impl Quotas {
         }
     }
 
-    /// Sets aside what a proposal takes beyond the volume's record.
-    pub(crate) fn handle_proposal(&mut self, registry: &mut Registry, next: &Volume) {
-        let spaces = excess(registry, next, registry.volume(next.id));
-        let mut most = registry.volumes[&next.id].proposed_space.clone();
-        for (&server, space) in &spaces {
-            let most = most.entry(server).or_default();
-            most.parts = most.parts.max(space.parts);
-            most.log_bytes = most.log_bytes.max(space.log_bytes);
-        }
-        if !spaces.is_empty() {
-            registry.set_proposed_space(next.id, most);
-        }
-        self.hold(spaces, next, None);
-    }
-
     /// The registry now has the `new` record, and the servers are yet to give up what only the `old` one
     /// took.
     pub(crate) fn handle_record(
@@ -683,11 +618,7 @@ impl Quotas {
         new: &Volume,
         now: Instant,
     ) {
-        for server in self.proposed_on.remove(&new.id).unwrap_or_default() {
-            let holds = self.holds.entry(server).or_default();
-            holds.retain(|hold| hold.volume != new.id || hold.until.is_some());
-        }
-        self.hold(excess(registry, old, new), new, Some(now + MAX_SILENCE));
+        self.promises.handle_record(registry, old, new, now);
         if new.is_idle() || new.is_deleted {
             self.needs.remove(&new.id);
             self.peaks.remove(&new.id);
@@ -697,96 +628,12 @@ impl Quotas {
             self.shrinking.remove(&new.id);
         }
     }
-
-    fn hold(&mut self, spaces: BTreeMap<ServerId, Space>, record: &Volume, until: Option<Instant>) {
-        let (volume, revision) = (record.id, record.revision);
-        for (server, space) in spaces {
-            if until.is_none() {
-                self.proposed_on.entry(volume).or_default().insert(server);
-            }
-            self.holds.entry(server).or_default().push(Hold {
-                volume,
-                revision,
-                space,
-                until,
-            });
-        }
-    }
-
-    /// Frees what the server has given up, by its last report. Returns whether there was any.
-    ///
-    /// A server that is down or says nothing must not stop the others' growth. It hears of the lower
-    /// quota as soon as it is back, and until then can only refuse a part for a moment.
-    pub(crate) fn release(
-        &mut self,
-        registry: &Registry,
-        liveness: &Liveness,
-        server: ServerId,
-    ) -> bool {
-        let Some(holds) = self.holds.get_mut(&server) else {
-            return false;
-        };
-        let is_released = |hold: &Hold| {
-            let status = liveness.get(server).and_then(|it| it.volume(hold.volume));
-            let has_acted = status.is_none_or(|status| {
-                let volume = registry.volume(hold.volume);
-                let quota = |group| {
-                    volume
-                        .share(group)
-                        .filter(|_| !volume.is_deleted)
-                        .map_or(0, |it| it.quota_parts)
-                };
-                status.revision >= hold.revision
-                    && status
-                        .shares
-                        .iter()
-                        .all(|it| it.stored_parts <= quota(it.group))
-            });
-            hold.until
-                .is_some_and(|until| has_acted || until <= liveness.now())
-        };
-        holds.extract_if(.., |hold| is_released(hold)).count() > 0
-    }
 }
 
 /// The volumes in the server's groups, each as often as it has such a group.
 fn volumes_on(registry: &Registry, server: ServerId) -> impl Iterator<Item = VolumeId> {
     let groups = registry.groups_of(server);
     groups.flat_map(|it| registry.volumes_in(it.id).live.iter().copied())
-}
-
-/// Takes so many parts out of the quotas, in proportion to what each has unused.
-fn cut(next: &mut Volume, excess_parts: u64) {
-    let unused = |share: &Share| share.quota_parts.saturating_sub(next.held_parts(share));
-    let unused = Vec::from_iter(next.shares.iter().map(unused));
-    let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());
-    for (share, own_parts) in next.shares.iter_mut().zip(unused).filter(|(_, it)| *it > 0) {
-        let cut = u128::from(excess_parts) * u128::from(own_parts) / u128::from(unused_parts);
-        let cut_parts = (cut as u64).min(own_parts);
-        share.quota_parts -= cut_parts;
-        excess_parts -= cut_parts;
-        unused_parts -= own_parts;
-    }
-}
-
-/// The room that the volume's holder is given beyond its need, if there is plenty.
-fn ahead_parts(registry: &Registry, volume: &Volume) -> u64 {
-    let servers = volume
-        .shares
-        .iter()
-        .flat_map(|it| members(registry.group(it.group)));
-    let at = |server| {
-        let present = registry.volume(volume.id);
-        let is_counted = !present.is_idle() && present.log.seat_of(server).is_some();
-        let holders = registry.logs_on(server).in_use + u64::from(!is_counted);
-        let parts = usable_parts(registry, server) / AHEAD_FRACTION;
-        // The earlier holders keep what they have, so later ones get less than an equal share.
-        parts.max(parts_for(volume, MIN_AHEAD_BYTES)) / (2 * holders - 1)
-    };
-    servers
-        .map(at)
-        .fold(parts_for(volume, MAX_AHEAD_BYTES), u64::min)
-        .max(parts_for(volume, FIRST_WRITES_BYTES))
 }
 
 /// The parts that the volume has, committed or not, by what f+1 members of each group say.
@@ -818,132 +665,4 @@ pub(crate) fn is_littered(registry: &Registry, liveness: &Liveness, volume: &Vol
         up.filter_map(|it| liveness[it].share(volume.id, share.group))
             .any(|it| it.stored_parts.saturating_add(it.lacking_parts) > share.quota_parts)
     })
-}
-
-/// What a record takes at each server.
-fn footprint(registry: &Registry, volume: &Volume) -> BTreeMap<ServerId, Space> {
-    let mut spaces = BTreeMap::<_, Space>::new();
-    if volume.is_deleted {
-        return spaces;
-    }
-    for share in &volume.shares {
-        for server in sources(registry.group(share.group)).chain(registry.newcomer(share.group)) {
-            spaces.entry(server).or_default().parts += share.quota_parts;
-        }
-    }
-    for server in log_members(volume) {
-        spaces.entry(server).or_default().log_bytes = volume.log.quota_bytes;
-    }
-    spaces
-}
-
-/// What one record of a volume takes beyond another, at each server where it takes more.
-fn excess(registry: &Registry, one: &Volume, other: &Volume) -> BTreeMap<ServerId, Space> {
-    let (mut spaces, others) = (footprint(registry, one), footprint(registry, other));
-    spaces.retain(|server, space| {
-        let other = others.get(server).copied().unwrap_or_default();
-        space.parts = space.parts.saturating_sub(other.parts);
-        space.log_bytes = space.log_bytes.saturating_sub(other.log_bytes);
-        *space != Space::default()
-    });
-    spaces
-}
-
-/// The parts of the server that holders may be promised.
-pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
-    let slots = registry.servers[&server].capacity.slots;
-    (slots.saturating_sub(CLOSERS_PARTS)).clamp(
-        slots * MIN_PROMISED_PERCENT / 100,
-        slots * MAX_PROMISED_PERCENT / 100,
-    )
-}
-
-/// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
-pub(crate) fn usable_log_bytes(registry: &Registry, server: ServerId) -> u64 {
-    match registry.servers[&server].capacity.row_bytes {
-        // No store has so little. A liar must not shrink the logs that it is in.
-        ..MIN_ROW_BYTES => u64::MAX / 4,
-        row_bytes => row_bytes / 4 * 3,
-    }
-}
-
-/// What the server's volumes need for the data that they have.
-fn needed_parts(registry: &Registry, server: ServerId) -> u64 {
-    let groups = registry.groups_of(server);
-    groups
-        .map(|it| registry.volumes_in(it.id).present_need_parts)
-        .sum()
-}
-
-/// The parts that the volumes' data leaves for new blocks, unless the server's groups write past it.
-pub(crate) fn room_parts(registry: &Registry, server: ServerId) -> Option<u64> {
-    is_binding(registry, server, Purpose::Need)
-        .then(|| usable_parts(registry, server).saturating_sub(needed_parts(registry, server)))
-}
-
-/// Whether the volumes' data leaves less than a fifth of the server.
-pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
-    needed_parts(registry, server) > usable_parts(registry, server) / 5 * 4
-}
-
-/// Whether the volumes' data leaves the server next to no room for new blocks.
-pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
-    let (needed_parts, usable_parts) = (
-        needed_parts(registry, server),
-        usable_parts(registry, server),
-    );
-    needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
-}
-
-/// Whether the server is full, and its groups write past it. It then helps them to no quorum.
-pub(crate) fn is_outgrown(registry: &Registry, server: ServerId) -> bool {
-    is_full(registry, server) && is_undersized(registry, server)
-}
-
-/// Whether the volume needs more room to be written in full, and each of its groups has a full member.
-pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
-    let is_closed = |share: &Share| {
-        members(registry.group(share.group))
-            .any(|it| is_binding(registry, it, Purpose::Need) && is_full(registry, it))
-    };
-    quota_parts(volume) < full_need(volume) && volume.shares.iter().all(is_closed)
-}
-
-/// The sum of quotas up to which a volume's wishes are granted: its need, and its share of the spare
-/// space at the tightest member of each group.
-///
-/// Where all volumes would fit if they were written in full, that space is not spare, so none can take
-/// what another will need. Elsewhere half of what the data leaves is shared equally. On disks so full that
-/// cleaning is costly, nearly all is shared in proportion to the data, and won back when data needs it.
-fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
-    let at = |server: ServerId, share: &Share| {
-        let groups = || {
-            registry
-                .groups_of(server)
-                .map(|it| registry.volumes_in(it.id))
-        };
-        let (usable_parts, needs) = (usable_parts(registry, server), Needs::of(volume, share));
-        let full_need_parts: u128 = groups().map(|it| it.full_need_parts).sum();
-        if let Some(spare_parts) = u128::from(usable_parts).checked_sub(full_need_parts) {
-            return needs.full_parts
-                + (spare_parts * u128::from(needs.full_parts) / full_need_parts) as u64;
-        }
-
-        let spare_parts = usable_parts.saturating_sub(needed_parts(registry, server));
-        let shares = groups().map(|it| it.in_use).sum::<u64>() + 1;
-        let own_parts = needs
-            .present_parts
-            .max(asked_parts / volume.shares.len() as u64);
-        let by_data = u128::from(spare_parts - spare_parts.div_ceil(16))
-            * u128::from(needs.present_parts)
-            / u128::from(needed_parts(registry, server).max(1));
-        let for_garbage = by_data.min(needs.present_parts.into()) as u64;
-        own_parts + for_garbage.max(spare_parts / 2 / shares)
-    };
-    let of_share = |share: &Share| {
-        let kept = members(registry.group(share.group))
-            .filter(|&it| is_binding(registry, it, Purpose::Wish));
-        kept.map(|server| at(server, share)).min().unwrap_or(0)
-    };
-    volume.shares.iter().map(of_share).sum()
 }
