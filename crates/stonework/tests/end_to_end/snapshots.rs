@@ -160,9 +160,9 @@ fn a_gateway_serves_the_snapshot_that_was_taken_while_it_was_dead_beside_the_vol
 #[test]
 fn a_snapshot_on_full_disks_stops_overwrites_only_until_it_is_deleted() {
     let cluster = small_cluster("1G");
-    let (mut disk, mut region) = (cluster.disk(), Region::new(0..1024 * MIB));
-    assert!(region.sweep(&mut disk, Command::Write).is_err());
+    let (mut disk, mut region) = (cluster.disk(), Region::new(128 * MIB..1024 * MIB));
     let mut old = Region::filled(&mut disk, 0..128 * MIB);
+    assert!(region.sweep(&mut disk, Command::Write).is_err());
     cluster.command("snap create vol0@full").succeeds();
 
     let mut new = Region::new(MIB..128 * MIB);
