@@ -284,7 +284,7 @@ impl Survey {
             })
             .await;
             self.position = walk.position();
-            tree.pause().await;
+            walk.pause().await;
         }
         self.position = 0;
         Some(())

@@ -256,7 +256,8 @@ impl Cleaner<'_> {
             return true;
         }
         if allowed_parts == 0 {
-            let has_time = wanted_parts > 0 || cost <= MAX_QUICK_COST;
+            let has_time =
+                (wanted_parts > 0 || cost <= MAX_QUICK_COST) && !self.tree.backend.is_awaited();
             return has_time && (is_due || progress.bookmark.window_start.is_some());
         }
 
@@ -425,7 +426,7 @@ impl Cleaner<'_> {
                 }
             })
             .await;
-            self.tree.pause().await;
+            walk.pause().await;
         }
         live
     }

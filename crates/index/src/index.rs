@@ -291,6 +291,7 @@ impl Index {
             unpinned_blocks: (root.since_pin)
                 .map_or(live_blocks, |it| it.live_blocks.min(live_blocks)),
             flattened_blocks: batch.end,
+            copied_blocks: cleaned.extents.iter().map(Extent::len).sum(),
         }
     }
 

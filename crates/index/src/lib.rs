@@ -123,6 +123,8 @@ pub struct Prepared {
     pub unpinned_blocks: u64,
     /// For `Commit::flattened_blocks`.
     pub flattened_blocks: u64,
+    /// The live blocks that the cleaner has moved.
+    pub copied_blocks: u64,
 }
 
 /// What the last commit holds. A liar can falsify it for its own volume, so only space depends on it.

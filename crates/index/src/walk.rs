@@ -78,6 +78,13 @@ impl<'a> Walk<'a> {
         self.position
     }
 
+    /// Lets the thread's event loop have a turn, if there is more to walk.
+    pub async fn pause(&self) {
+        if !self.is_finished() {
+            self.tree.pause().await;
+        }
+    }
+
     /// Shows at least one more extent, and a bounded number of them.
     pub async fn advance(&mut self, mut show: impl FnMut(Sight)) {
         assert!(!self.is_finished());

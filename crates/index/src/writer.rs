@@ -230,6 +230,7 @@ pub(crate) struct Writer<'a> {
     buffer: Vec<u8>,
     sites: Vec<Site>,
     replaced: Vec<Pointer>,
+    pages_since_pause: usize,
 }
 
 impl<'a> Writer<'a> {
@@ -243,6 +244,7 @@ impl<'a> Writer<'a> {
             buffer: Vec::new(),
             sites: Vec::new(),
             replaced: Vec::new(),
+            pages_since_pause: 0,
         }
     }
 
@@ -301,7 +303,11 @@ impl<'a> Writer<'a> {
             let chosen: Vec<_> = chosen.into_iter().collect();
             for batch in chosen.chunks(MAX_FETCHES) {
                 Box::pin(self.rewrite_children(&mut node, batch, moving)).await;
-                self.tree.pause().await;
+                self.pages_since_pause += batch.len();
+                if self.pages_since_pause >= MAX_FETCHES {
+                    self.pages_since_pause = 0;
+                    self.tree.pause().await;
+                }
             }
         }
         if node.delta.is_empty() && node.children.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{TEXT_FORMAT, TextEncoder};
@@ -25,8 +25,17 @@ pub struct MetricsEncoder(BTreeMap<&'static str, MetricFamily>);
 impl MetricsEncoder {
     /// A count since the node's start.
     pub fn counter(&mut self, name: &'static str, help: &str, labels: Labels, value: u64) {
+        self.total(name, help, labels, value as f64);
+    }
+
+    /// A total of time, in seconds.
+    pub fn seconds(&mut self, name: &'static str, help: &str, labels: Labels, total: Duration) {
+        self.total(name, help, labels, total.as_secs_f64());
+    }
+
+    fn total(&mut self, name: &'static str, help: &str, labels: Labels, value: f64) {
         let mut counter = proto::Counter::default();
-        counter.set_value(value as f64);
+        counter.set_value(value);
         self.add(name, help, MetricType::COUNTER, labels)
             .set_counter(counter);
     }

@@ -50,6 +50,8 @@ pub struct Counters {
     pub packs: u64,
     /// The blocks in those packs.
     pub packed_blocks: u64,
+    /// The live blocks that the cleaner has copied.
+    pub copied_blocks: u64,
     /// Its commits that have landed, apart from those of closes.
     pub commits: u64,
     /// Those of its commits that cleaned because space was short.
@@ -68,6 +70,17 @@ pub struct Counters {
     pub memory_waits: u64,
     /// The times that writes began to wait for space, or for a commit.
     pub space_waits: u64,
+    /// The times that writes began to wait because their guest had outrun the cleaner.
+    pub pace_waits: u64,
+    /// How long writes waited for each of those four, in microseconds. A volume counts once,
+    /// however many of its writes wait.
+    pub log_wait_us: u64,
+    /// See `log_wait_us`.
+    pub memory_wait_us: u64,
+    /// See `log_wait_us`.
+    pub space_wait_us: u64,
+    /// See `log_wait_us`.
+    pub pace_wait_us: u64,
     /// The writes that were refused with [`Error::Full`](crate::Error::Full).
     pub full_writes: u64,
 }

@@ -436,7 +436,11 @@ fn a_small_volume_is_overwritten_many_times_without_a_manager_whenever_that_goes
     let mut world = World::with_disks(6, 10_000, 32 * MIB);
     world.create_on(A, "v", 64 * MIB);
     for earlier_passes in [0, 3, 7] {
-        (0..earlier_passes).for_each(|_| world.fill(A, "v", 64, 1).unwrap());
+        // Writes take no time here, and commits do. So this guest is held to 1 GB/s while it has a manager.
+        for at in (0..64).cycle().take(earlier_passes * 64) {
+            world.run(SECOND / 1000);
+            world.write(A, "v", at * MIB, MIB, 1).unwrap();
+        }
         world.hosts[A].is_cut_off = true;
         (0..4).for_each(|_| world.fill(A, "v", 64, 2).unwrap());
         world.hosts[A].is_cut_off = false;

@@ -392,6 +392,7 @@ impl Tenure {
             .flat_map(|(change, _)| &change.adds);
         let own = adds.filter(|line| line.segment.mark == draft.mark);
         let parts: usize = own.map(|line| line.shape.parts()).sum();
+        shared.count(|counters| counters.copied_blocks += prepared.copied_blocks);
 
         let before_petition = async |afterwards: &mut Afterwards| {
             self.log_change.before_petition(afterwards).await;

@@ -3,11 +3,13 @@
 //! A change needs room in the log, in memory and in the quota. If any is short, the change waits and
 //! never fails, and the holder begins whatever frees that room.
 
+use std::mem;
 use std::rc::Rc;
 
 use stonework_map::BLOCK_BYTES;
 use stonework_task::Time;
 
+use crate::Counters;
 use crate::committing::commit::{MAX_RUNS, MAX_SEGMENTS};
 use crate::holder::backlog::{Backlog, Next};
 use crate::holder::budget::{Account, Holding};
@@ -26,6 +28,20 @@ enum Shortage {
     Space,
     /// No commit could cover more.
     Commit,
+    /// The guest has outrun the cleaner.
+    Pace,
+}
+
+impl Shortage {
+    /// The number of waits for this, and their microseconds.
+    fn counters(self, all: &mut Counters) -> (&mut u64, &mut u64) {
+        match self {
+            Self::Log => (&mut all.log_waits, &mut all.log_wait_us),
+            Self::Memory => (&mut all.memory_waits, &mut all.memory_wait_us),
+            Self::Space | Self::Commit => (&mut all.space_waits, &mut all.space_wait_us),
+            Self::Pace => (&mut all.pace_waits, &mut all.pace_wait_us),
+        }
+    }
 }
 
 /// One generation's decisions about what to begin.
@@ -33,6 +49,8 @@ pub struct Throttle {
     shared: Rc<Shared>,
     account: Account,
     shortage: Option<Shortage>,
+    /// The wait for that has been counted up to here.
+    counted_at: Time,
     /// Whether only a commit can free the log or the memory that is short.
     needs_commit: bool,
     last_write: Time,
@@ -44,6 +62,7 @@ impl Throttle {
             shared: shared.clone(),
             account: shared.resources.budget.join(shared.work.clone()),
             shortage: None,
+            counted_at: Time::ZERO,
             needs_commit: false,
             last_write: Time::ZERO,
         }
@@ -105,7 +124,7 @@ impl Throttle {
             }
             let due = space.next_write_due(&load);
             if now < due {
-                return (None, Some(due));
+                return (Some(Shortage::Pace), Some(due));
             }
 
             while let Some(shortage) = self.shortage_for(next, writer, space) {
@@ -222,13 +241,16 @@ impl Throttle {
     }
 
     fn count_wait(&mut self, shortage: Option<Shortage>) {
-        if std::mem::replace(&mut self.shortage, shortage) != shortage {
-            self.shared.count(|counters| match shortage {
-                Some(Shortage::Log) => counters.log_waits += 1,
-                Some(Shortage::Memory) => counters.memory_waits += 1,
-                Some(Shortage::Space | Shortage::Commit) => counters.space_waits += 1,
-                None => {}
-            });
+        let (now, earlier) = (
+            self.shared.now(),
+            mem::replace(&mut self.shortage, shortage),
+        );
+        let waited = now - mem::replace(&mut self.counted_at, now);
+        if let Some(earlier) = earlier {
+            (self.shared).count(|all| *earlier.counters(all).1 += waited.as_micros() as u64);
+        }
+        if let Some(new) = shortage.filter(|_| shortage != earlier) {
+            self.shared.count(|all| *new.counters(all).0 += 1);
         }
     }
 
@@ -253,7 +275,7 @@ impl Throttle {
         });
 
         let is_starved = self.shortage == Some(Shortage::Space);
-        let for_space = space.commit_due(&load, is_starved);
+        let for_space = space.commit_due(&load, writer.buffer().changed_blocks(), is_starved);
         for_space
             .into_iter()
             .chain(ordinary)
@@ -267,6 +289,6 @@ impl Throttle {
 
     /// A commit has landed, so what was short must be found out again.
     pub fn forget_shortage(&mut self) {
-        self.shortage = None;
+        self.count_wait(None);
     }
 }

@@ -10,7 +10,7 @@ use stonework_segment::part_blocks;
 use crate::space::garbage;
 
 /// With a thirteenth of garbage, copying this many parts gains at least one.
-const MIN_CLEANING_PARTS: u64 = 16;
+pub const MIN_CLEANING_PARTS: u64 = 16;
 
 /// About what the index takes for each block, once random overwrites have left no runs.
 const INDEX_BYTES_PER_BLOCK: u64 = 24;

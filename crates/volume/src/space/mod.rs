@@ -29,7 +29,7 @@ use stonework_task::Time;
 
 use crate::Tuning;
 use crate::committing::commit::Committer;
-use crate::space::charge::min_cleaning_parts;
+use crate::space::charge::{MIN_CLEANING_PARTS, min_cleaning_parts};
 use crate::space::garbage::{cleanable_parts, live_parts};
 use crate::space::pace::Pace;
 use crate::space::quota::{Answer, Asking, Quota};
@@ -263,6 +263,32 @@ impl Space {
         self.copy_parts() + self.index.commit_parts(0) + self.guests_parts()
     }
 
+    /// The unpinned parts beyond so many live blocks, their index, and so many quarters of them in garbage.
+    /// A little data may have more, or a small and busy volume would do nothing but commit.
+    fn parts_beyond(&self, live_blocks: u64, garbage_quarters: u64) -> u64 {
+        let stored = (self.quota.parts()).saturating_sub(self.segments.free_parts());
+        let unpinned = stored.saturating_sub(self.segments.session().volume().pinned_parts());
+        let data = self.parts(live_blocks);
+        let least = (self.parts(2 * self.tuning.pack_blocks)).max(MIN_CLEANING_PARTS);
+        let garbage = (data * garbage_quarters / 4).max(least);
+        mutant!(garbage_fills_quota => return 0);
+        unpinned.saturating_sub(data + garbage + self.quota.usage().index_parts)
+    }
+
+    /// A snapshot freezes garbage too, so however large the quota is, garbage may be only three quarters of
+    /// the data. This much more is there even if every uncommitted write has filled a hole.
+    fn excess_parts(&self) -> u64 {
+        self.parts_beyond(self.quota.unpinned_blocks(0), 3)
+    }
+
+    /// In a thin volume only a commit tells overwrites from new data. So one is due once the volume has
+    /// grown by more than new data could explain.
+    fn may_have_excess(&self, load: &Load, changed_blocks: u64) -> bool {
+        let written = changed_blocks.min(load.active.written_blocks);
+        let data = written.max(self.quota.usage().unpinned_blocks);
+        load.active.parts > self.parts(data) / 8 && self.parts_beyond(data, 4) > 0
+    }
+
     /// Whether a commit could much change the volume's size on disk. Only a commit gives trimmed space
     /// back, and tells the manager how full the servers are.
     pub fn is_much_changed(&self, load: &Load) -> bool {
@@ -275,13 +301,20 @@ impl Space {
     }
 
     /// When a commit should begin for the sake of space, and what it should do. `is_starved` says that
-    /// a change waits for space.
-    pub fn commit_due(&self, load: &Load, is_starved: bool) -> Option<(Time, Effort)> {
+    /// a change waits for space. `changed_blocks` counts each uncommitted block once.
+    pub fn commit_due(
+        &self,
+        load: &Load,
+        changed_blocks: u64,
+        is_starved: bool,
+    ) -> Option<(Time, Effort)> {
         let (room, last) = (self.room(load), &self.last);
         // A cleaning gains only a fraction of the room that it has, so one that has gained is followed by
         // the next. A cleaner that waited for the guest would never get out of a cramped state.
         let may_gain = last.has_cleaned || load.active.parts > room / 8;
-        let is_short = room < self.target_room() && may_gain;
+        let has_excess = self.excess_parts() > 0
+            && (last.has_cleaned || load.active.parts >= MIN_CLEANING_PARTS / 4);
+        let is_short = room < self.target_room() && may_gain || has_excess;
         let cleaning = match is_starved {
             true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
             _ => (is_starved || is_short).then_some(Time::ZERO),
@@ -301,7 +334,7 @@ impl Space {
             return Some((due, Effort::Shrink));
         }
         // Room that is free outlasts a manager's absence, so dead parts go well before it is used up.
-        let rest = match load.active.parts > room {
+        let rest = match load.active.parts > room || self.may_have_excess(load, changed_blocks) {
             true => Some((Time::ZERO, Effort::Drop)),
             // What a cleaning has left can wait for the commit that these changes will bring.
             false if last.effort == Effort::Clean && load.active.since.is_some() => None,
@@ -381,8 +414,14 @@ impl Space {
         let least = self.cleaners_parts();
         let allowed_parts = (shared - guests).clamp(least, self.copy_parts()).min(room);
 
+        // A cleaning gains more than is lacking, so that the next is not due at once.
+        let for_excess = match self.excess_parts() {
+            0 => 0,
+            excess => excess + self.parts(self.quota.usage().unpinned_blocks) / 8,
+        };
+        let for_room = (target + target / 2).saturating_sub(room);
         let cleaning = Cleaning {
-            wanted_parts: (target + target / 2).saturating_sub(room).max(1),
+            wanted_parts: for_room.max(for_excess).max(1),
             allowed_parts,
             // With no room to copy, only a census can find parts to drop.
             recount: allowed_parts == 0,

@@ -141,6 +141,11 @@ impl Quota {
         self.with_new_blocks(self.usage.live_blocks, more)
     }
 
+    /// The same for those that no pin has.
+    pub fn unpinned_blocks(&self, more: u64) -> u64 {
+        self.with_new_blocks(self.usage.unpinned_blocks, more)
+    }
+
     fn with_new_blocks(&self, committed: u64, more: u64) -> u64 {
         let live = committed.saturating_add(self.frozen_blocks + self.new_blocks + more);
         live.min(self.segments.session().volume().blocks())
@@ -159,11 +164,10 @@ impl Quota {
 
     /// What the pins add to that.
     pub fn parts_for_pins(&self, more: u64) -> u64 {
-        let unpinned = self.with_new_blocks(self.usage.unpinned_blocks, more);
         parts_for_pins(
             &self.segments.session().credentials().volume,
             self.live_blocks(more),
-            unpinned,
+            self.unpinned_blocks(more),
         )
     }
 

@@ -168,6 +168,11 @@ impl Buffer {
         &self.unacknowledged
     }
 
+    /// The blocks that have an acknowledged change above the commit in flight, each counted once.
+    pub fn changed_blocks(&self) -> u64 {
+        self.active.extents.blocks()
+    }
+
     /// What the next commit would free, and what the commit in flight will, apart from any data.
     pub fn extent_bytes(&self) -> (usize, usize) {
         const SEGMENT_BYTES: usize = 1024;

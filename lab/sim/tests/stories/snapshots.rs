@@ -3,6 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_lab_sim::{Action, NodeId, Setup, Site, Story};
+use stonework_volume::Tuning;
 
 /// A holder with two snapshots, each of which has parts of its own.
 fn with_two_snapshots(story: &mut Story) -> NodeId {
@@ -165,13 +166,15 @@ fn a_volume_has_room_to_clean_once_the_snapshot_that_filled_it_goes() {
     });
 }
 
-/// Overwrites blocks all over a volume, takes a snapshot, and trims everything, so that the snapshot alone keeps parts.
-fn assert_cheap_snapshot(overwrites: u64) {
-    const DATA_PARTS: u64 = 64;
+const DATA_PARTS: u64 = 64;
+
+/// Overwrites blocks all over a volume's data, takes a snapshot, and trims everything, so that the snapshot alone keeps parts.
+fn assert_cheap_snapshot(overwrites: u64, size_parts: u64, tuning: Tuning) {
     // What a manager grants on roomy disks: twice what the volume needs.
     const QUOTA_PARTS: u64 = 186;
     let setup = Setup {
-        blocks: DATA_PARTS * 64,
+        blocks: size_parts * 64,
+        tuning,
         quota_parts: QUOTA_PARTS,
         max_quota_parts: QUOTA_PARTS,
         ..Story::setup()
@@ -206,12 +209,20 @@ fn assert_cheap_snapshot(overwrites: u64) {
 
 #[test]
 fn a_snapshot_costs_at_most_twice_what_has_changed() {
-    assert_cheap_snapshot(0);
+    assert_cheap_snapshot(0, DATA_PARTS, Story::setup().tuning);
 }
 
-/// An open bug: a snapshot keeps all the garbage that the cleaner has left so far.
 #[test]
-#[should_panic(expected = "a snapshot keeps more than twice what has changed")]
 fn a_snapshot_of_a_busy_volume_costs_at_most_twice_what_has_changed() {
-    assert_cheap_snapshot(1500);
+    assert_cheap_snapshot(1500, DATA_PARTS, Story::setup().tuning);
+}
+
+/// Here every overwrite may have filled a hole, and no commit is due for its own sake.
+#[test]
+fn so_does_one_of_a_thin_volume_that_seldom_commits() {
+    let tuning = Tuning {
+        pack_blocks: 256,
+        ..Tuning::default()
+    };
+    assert_cheap_snapshot(1500, 16 * DATA_PARTS, tuning);
 }
