@@ -21,6 +21,7 @@ from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from releases import connect
 from rig import WRITE, ZERO, Cluster, M, Nbd, say
 
 SECTOR, BLOCK = 512, 4096
@@ -41,18 +42,6 @@ def last_release() -> Iterator[None]:
     os.environ["PATH"] = f"{Path(os.environ['STONEWORK_LAST_RELEASE']).parent}:{path}"
     yield
     os.environ["PATH"] = path
-
-
-def connect(uri: str) -> Nbd:
-    """Waits for a gateway that has only just started."""
-    deadline = time.monotonic() + 120
-    while True:
-        try:
-            return Nbd(uri, timeout=180)
-        except (OSError, EOFError):
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.05)
 
 
 class Data:

@@ -17,6 +17,7 @@ mod routes;
 mod server;
 mod snapshots;
 mod tenants;
+mod upgrades;
 mod volumes;
 
 pub use queue::Responder;

@@ -19,7 +19,7 @@ use crate::caller::{IDEMPOTENCY_KEY, MAX_KEY_BYTES, Patience};
 use crate::error::Error;
 use crate::model::ErrorBody;
 use crate::queue::Queue;
-use crate::{attachments, clones, cluster, snapshots, tenants, volumes};
+use crate::{attachments, clones, cluster, snapshots, tenants, upgrades, volumes};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 
@@ -55,6 +55,9 @@ fn operations() -> OpenApiRouter<Arc<Queue>> {
         .routes(routes!(cluster::get_health))
         .routes(routes!(cluster::get_capacity))
         .routes(routes!(cluster::ready))
+        .routes(routes!(upgrades::get_releases))
+        .routes(routes!(upgrades::can_stop_rack))
+        .routes(routes!(upgrades::switch_format))
 }
 
 pub(crate) fn router(queue: Queue) -> Router {

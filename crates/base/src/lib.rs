@@ -1,10 +1,11 @@
 //! What every node has, whatever it stores: a key, signatures on records, the names of servers,
-//! accusations and histograms.
+//! a release, accusations and histograms.
 
 mod evidence;
 mod histogram;
 mod keys;
 mod memo;
+mod release;
 mod server;
 mod signed;
 
@@ -12,6 +13,7 @@ pub use evidence::{Accusation, Misbehaviour, Suspect};
 pub use histogram::Histogram;
 pub use keys::{BadKey, NodeKey, PublicKey};
 pub use memo::remember_curve_operations;
+pub use release::{FORMATS, Formats, Release};
 pub use server::{Endpoint, ServerId};
 pub use signed::{BadRecord, Record, Signed, Verified};
 

@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod enrolment;
 mod file;
+mod frame;
 mod handshakes;
 mod heartbeat;
 mod key_file;
@@ -21,6 +22,7 @@ mod new_cluster;
 mod overview;
 mod recovery;
 mod refusal;
+mod release;
 mod revocation;
 mod revocation_list;
 mod snapshot;
@@ -52,6 +54,7 @@ pub use new_cluster::NewClusterMark;
 pub use overview::{DatabaseSpace, GatewayLoad, Load, Overview, RequestRate};
 pub use recovery::Recovered;
 pub use refusal::{Failure, Refusal, RefusalKind};
+pub use release::{FIRST_FORMAT, Greeting, Mismatch, ReleaseStatus, Speaker, Switch};
 pub use revocation::Revocation;
 pub use revocation_list::Revocations;
 pub use snapshot::{
@@ -61,7 +64,7 @@ pub use snapshot::{
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
-pub use stonework_base::Histogram;
+pub use stonework_base::{FORMATS, Formats, Histogram, Release};
 pub use stonework_map::AttachmentId;
 pub use tenancy::{
     Allowance, ApiSecret, ApiTokenView, BearerRequest, Scope, SelectedHealth, Selection,

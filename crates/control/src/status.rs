@@ -77,6 +77,8 @@ pub struct Status {
     pub scrub: Option<ScrubView>,
     /// The throttle on each server's rebuilding; `None` for no limit.
     pub rebuild_bytes_per_second: Option<u64>,
+    /// The releases that run, and the format.
+    pub releases: crate::ReleaseStatus,
 }
 
 /// A joining member that is taking over a shard.

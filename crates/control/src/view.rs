@@ -215,6 +215,10 @@ pub struct NodeView {
     pub up: bool,
     /// How many volumes are attached to it.
     pub volumes: u32,
+    /// The release that it has last named to this manager.
+    pub release: Option<String>,
+    /// Whether it runs, but in a release that has no format in common with the manager's.
+    pub mismatched: bool,
 }
 
 /// What the admin wants of a server.
@@ -283,4 +287,10 @@ pub struct ServerView {
     pub rebuilt_bytes: u64,
     /// Parts and rows that its store lost, since its start.
     pub damaged: u64,
+    /// The release that it has last named to this manager.
+    pub release: Option<String>,
+    /// Whether it runs, but in a release that has no format in common with the manager's.
+    pub mismatched: bool,
+    /// Tells its present process from all earlier ones, once the manager has admitted that.
+    pub run: Option<String>,
 }

@@ -94,6 +94,11 @@ impl Default for Standing {
 }
 
 impl Standing {
+    /// That of the latest run.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
     /// Whether the report is of another run than the latest. The caller must then make sure that it is
     /// of a later one, before it is [handled](Self::handle_report).
     pub fn is_new_run(&self, report: &MemberReport) -> bool {

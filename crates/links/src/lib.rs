@@ -10,6 +10,7 @@
 //! overloaded network until nothing else got through. So a small *reminder* goes in place of each copy, on the
 //! same link. A link keeps its order both ways, so the server can tell whether the request is really lost.
 
+mod early;
 mod overflow;
 mod stalled;
 
@@ -22,8 +23,11 @@ use rustc_hash::FxHashMap;
 use stonework_map::{Misbehaviour, NodeKey, ServerId};
 use stonework_net::{Error, Event, LinkId, Links, Options};
 use stonework_task::Driver;
-use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, Response};
+use stonework_wire::{
+    Body, EARLIER_PROTOCOL_NAME, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, Response,
+};
 
+use crate::early::EarlyRequests;
 use crate::overflow::Overflow;
 use crate::stalled::StalledLinks;
 
@@ -68,6 +72,7 @@ pub struct ServerLinks {
 struct Lane {
     links: Links,
     overflow: Overflow,
+    early: EarlyRequests,
     stalled: StalledLinks,
     /// Where this turn's requests for each server go.
     routes: FxHashMap<ServerId, Route>,
@@ -86,10 +91,14 @@ impl ServerLinks {
     /// The driver's time counts from `origin`.
     pub fn new(registry: &mio::Registry, key: &NodeKey, origin: Instant) -> io::Result<Self> {
         let lane = || {
-            let options = Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES);
+            let options = Options {
+                earlier_protocol: EARLIER_PROTOCOL_NAME,
+                ..Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES)
+            };
             io::Result::Ok(Lane {
                 links: Links::new(registry, key, options)?,
                 overflow: Overflow::default(),
+                early: EarlyRequests::default(),
                 stalled: StalledLinks::default(),
                 routes: FxHashMap::default(),
             })
@@ -121,11 +130,11 @@ impl ServerLinks {
     /// Sets the driver's time, and gives it what has arrived.
     pub fn receive(&mut self, driver: &Driver, now: Instant) {
         driver.set_time(self.time_at(now));
-        while let Some(event) = self.lanes[URGENT].links.poll_event(now) {
+        while let Some(event) = self.lanes[URGENT].poll_event(&mut self.head, now) {
             self.handle_link_event(driver, event);
         }
         while self.bulk_received_bytes < BULK_TURN_BYTES
-            && let Some(event) = self.lanes[BULK].links.poll_event(now)
+            && let Some(event) = self.lanes[BULK].poll_event(&mut self.head, now)
         {
             if let Event::Frame { frame, .. } = &event {
                 self.bulk_received_bytes += frame.len();
@@ -221,13 +230,7 @@ impl ServerLinks {
         } {
             let lane = &mut self.lanes[lane];
             match lane.route(driver, server, now) {
-                Route::Link(link) => {
-                    self.head.clear();
-                    let tail = request.encode(&mut self.head);
-                    lane.overflow
-                        .send(&mut lane.links, link, request.id, (&self.head, tail));
-                    return;
-                }
+                Route::Link(link) => return lane.send(link, &request, &mut self.head),
                 Route::Stalled => return,
                 Route::Away => {}
             }
@@ -297,6 +300,27 @@ impl ServerLinks {
 }
 
 impl Lane {
+    fn send(&mut self, link: LinkId, request: &Request, head: &mut Vec<u8>) {
+        let Some(format) = self.links.format(link) else {
+            return self.early.hold(link, request);
+        };
+        head.clear();
+        let tail = request.encode_in(format, head);
+        (self.overflow).send(&mut self.links, link, request.id, (head, tail));
+    }
+
+    fn poll_event(&mut self, head: &mut Vec<u8>, now: Instant) -> Option<Event> {
+        let event = self.links.poll_event(now)?;
+        match event {
+            Event::Up { link, .. } => {
+                (self.early.take(link).iter()).for_each(|request| self.send(link, request, head))
+            }
+            Event::Down { link, .. } => drop(self.early.take(link)),
+            _ => {}
+        }
+        Some(event)
+    }
+
     fn route(&mut self, driver: &Driver, server: ServerId, now: Instant) -> Route {
         *self.routes.entry(server).or_insert_with(|| {
             let endpoint = driver.endpoint(server);

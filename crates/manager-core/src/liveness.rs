@@ -79,6 +79,8 @@ pub(crate) struct ServerLiveness {
     blank_since: Instant,
     pub(crate) down_since: Instant,
     pub(crate) up_since: Instant,
+    /// When it last called in a [release](crate::releases) that cannot report to this manager.
+    mismatched_at: Option<Instant>,
     /// When it last said that it was starting, or that it lacked or had rebuilt parts.
     lacked_at: Option<Instant>,
     /// When it last came back, and how often it has come back soon after the time before.
@@ -110,6 +112,7 @@ impl ServerLiveness {
             blank_since: now,
             down_since: now,
             up_since: now,
+            mismatched_at: None,
             lacked_at: None,
             returns: None,
             is_admitted: false,
@@ -578,6 +581,19 @@ impl Liveness {
     pub(crate) fn mark_down(&mut self, server: ServerId) {
         let now = self.now;
         self.server_mut(server).go_down(now);
+    }
+
+    /// The server is alive, so the time for which it may be down begins anew.
+    pub(crate) fn note_mismatch(&mut self, id: ServerId) {
+        let (now, server) = (self.now, self.server_mut(id));
+        server.mismatched_at = Some(now);
+        server.down_since = now;
+    }
+
+    /// Whether the server runs, and would be up but for its release.
+    pub(crate) fn is_mismatched(&self, id: ServerId) -> bool {
+        let is_recent = |at| self.now < at + MAX_SILENCE;
+        !self[id].is_up() && self[id].mismatched_at.is_some_and(is_recent)
     }
 
     /// Notes a report of an unknown run, and returns whether the last such report came on this link too.

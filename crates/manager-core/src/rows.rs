@@ -11,6 +11,8 @@ pub type Change = (Vec<u8>, Option<Vec<u8>>);
 pub enum LoadError {
     /// They are in a format that this release does not know.
     Format,
+    /// The cluster has been switched to this format, which only later releases know.
+    LaterFormat(u8),
     /// They are not those that were committed.
     Damaged,
     /// They belong to the manager with this key.

@@ -5,6 +5,7 @@
 
 mod api_calls;
 mod backup;
+mod callers;
 mod config;
 mod database;
 mod idle_links;

@@ -90,6 +90,11 @@ impl Handshake {
         }
     }
 
+    /// The format that the two ends have agreed on.
+    pub(crate) fn format(&self) -> Option<u8> {
+        tls::format_of(self.state().alpn_protocol()?)
+    }
+
     pub(crate) fn finish(self) -> Result<(PublicKey, Session), Error> {
         let key = tls::peer_key(self.state())?;
         let session = match self.side {

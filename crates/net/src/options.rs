@@ -5,8 +5,10 @@ use std::time::Duration;
 /// The limits of a set of [`Links`](crate::Links).
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Names the protocol and its version. Both ends must give the same.
+    /// Names the protocol, and after a slash its format, if it has one.
     pub protocol: &'static str,
+    /// The same for the format before, which a link takes if one of its ends knows no other.
+    pub earlier_protocol: Option<&'static str>,
     /// A link that announces a longer frame is closed.
     pub max_frame_bytes: usize,
     /// Frames for a link that has this much unsent are dropped.
@@ -46,10 +48,21 @@ pub struct Options {
 }
 
 impl Options {
+    /// The names to offer in a handshake, the preferred one first.
+    pub(crate) fn protocols(&self) -> Vec<&'static str> {
+        Vec::from_iter([self.protocol].into_iter().chain(self.earlier_protocol))
+    }
+
+    /// The format that every link will have, if there is no choice.
+    pub(crate) fn only_format(&self) -> Option<u8> {
+        crate::tls::format_of(self.protocol.as_bytes()).filter(|_| self.earlier_protocol.is_none())
+    }
+
     /// Limits that suit the data path.
     pub fn new(protocol: &'static str, max_frame_bytes: usize) -> Self {
         Self {
             protocol,
+            earlier_protocol: None,
             max_frame_bytes,
             send_queue_bytes: 32 << 20,
             turn_frames: 256,

@@ -331,7 +331,7 @@ fn the_wrong_key_and_the_wrong_protocol_are_named() {
 fn a_key_cannot_be_shown_without_its_secret() {
     let mut pair = Pair::new();
     let config = tls::Identity::impostor(&key(3), &key(1).public())
-        .client_config(&key(2).public(), PROTOCOL);
+        .client_config(&key(2).public(), &[PROTOCOL]);
     let mut socket = TcpStream::connect(&pair.endpoint.address).unwrap();
     let impostor = std::thread::spawn(move || {
         let mut session = rustls::ClientConnection::new(config, tls::server_name()).unwrap();

@@ -40,12 +40,12 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 /// For dialling a node that must show the key `peer`.
 pub fn client_config(key: &NodeKey, peer: &PublicKey, protocol: &str) -> Arc<ClientConfig> {
-    Identity::new(key).client_config(peer, protocol)
+    Identity::new(key).client_config(peer, &[protocol])
 }
 
 /// For accepting the owner of any key. Call [`peer_key`] after the handshake.
 pub fn server_config(key: &NodeKey, protocol: &str) -> Arc<ServerConfig> {
-    Identity::new(key).server_config(protocol)
+    Identity::new(key).server_config(&[protocol])
 }
 
 /// The name to give rustls when dialling. It is neither sent nor checked: the key is the name.
@@ -61,6 +61,12 @@ pub fn peer_key(session: &CommonState) -> Result<PublicKey, Error> {
         .and_then(<[_]>::first)
         .ok_or(rustls::Error::NoCertificatesPresented)?;
     Ok(parse_key(presented)?)
+}
+
+/// The number at the end of a protocol's name, such as `stonework-data/11`.
+pub(crate) fn format_of(protocol: &[u8]) -> Option<u8> {
+    let (_, format) = str::from_utf8(protocol).ok()?.rsplit_once('/')?;
+    format.parse().ok()
 }
 
 fn parse_key(presented: &[u8]) -> Result<PublicKey, rustls::Error> {
@@ -94,7 +100,7 @@ impl Identity {
         )))
     }
 
-    pub(crate) fn client_config(&self, peer: &PublicKey, protocol: &str) -> Arc<ClientConfig> {
+    pub(crate) fn client_config(&self, peer: &PublicKey, protocols: &[&str]) -> Arc<ClientConfig> {
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a TLS 1.3 suite")
@@ -103,13 +109,13 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.0.clone(),
             )));
-        config.alpn_protocols = vec![protocol.into()];
+        config.alpn_protocols = protocols.iter().map(|&it| it.into()).collect();
         config.resumption = Resumption::disabled();
         config.enable_secret_extraction = true;
         Arc::new(config)
     }
 
-    pub(crate) fn server_config(&self, protocol: &str) -> Arc<ServerConfig> {
+    pub(crate) fn server_config(&self, protocols: &[&str]) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a TLS 1.3 suite")
@@ -117,7 +123,7 @@ impl Identity {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
                 self.0.clone(),
             )));
-        config.alpn_protocols = vec![protocol.into()];
+        config.alpn_protocols = protocols.iter().map(|&it| it.into()).collect();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         config.enable_secret_extraction = true;

@@ -64,6 +64,19 @@ pub enum Error {
         /// The manager's key when the directory was first used.
         manager: PublicKey,
     },
+    /// A later release has used the disk.
+    #[error(
+        "the data directory {path} is in format {format}, and release {} knows none after {}\n\
+         hint: nothing was changed; install the release that the manager runs",
+        stonework_control::Release::THIS,
+        stonework_control::FORMATS.newest
+    )]
+    LaterFormat {
+        /// The directory.
+        path: PathBuf,
+        /// The format to which the cluster has been switched.
+        format: u8,
+    },
     /// The disk is not mounted.
     #[error(
         "no disk is mounted at {mount_point}\n\

@@ -13,6 +13,7 @@ use crate::accusations::AccusationLog;
 use crate::config::Config;
 use crate::heartbeat::Heartbeat;
 use crate::metrics::Metrics;
+use crate::switch::FormatFloor;
 use crate::workers::Workers;
 
 /// The token with which the heartbeat's thread and the workers wake the loop.
@@ -31,6 +32,7 @@ pub(crate) struct Node {
     pub(crate) links: Links,
     pub(crate) workers: Workers,
     pub(crate) heartbeat: Heartbeat,
+    pub(crate) format_floor: FormatFloor,
     /// The keys that the manager has revoked, which outlast even the data directory.
     pub(crate) revoked: HashSet<PublicKey>,
     pub(crate) accusations: AccusationLog,

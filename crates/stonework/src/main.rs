@@ -12,6 +12,7 @@ compile_error!(
 
 mod admin;
 mod clones;
+mod cluster;
 mod config;
 mod dev;
 mod image;
@@ -86,6 +87,8 @@ enum Command {
     ApiToken(tenant::Arguments<tenant::TokenCommand>),
     /// Show the cluster's health
     Status(status::Arguments),
+    /// Restart all servers rack by rack, and end an upgrade
+    Cluster(cluster::Arguments),
     /// Show how much more guests can write, and what all volumes use
     Df(admin::Admin),
     /// Watch the cluster's health, request rate, latency, suspects, volumes and servers
@@ -143,6 +146,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Tenant(arguments) => tenant::run(arguments),
         Command::ApiToken(arguments) => tenant::run_token(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Cluster(arguments) => cluster::run(arguments),
         Command::Df(admin) => usage::df(&admin),
         Command::Top(arguments) => top::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),

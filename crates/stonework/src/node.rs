@@ -59,7 +59,7 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
         }
         Command::List => admin.print(&manager.list_nodes()?, |nodes| {
             table(
-                ["NAME", "ROLE", "STATE", "VOLUMES", "KEY"],
+                ["NAME", "ROLE", "STATE", "VOLUMES", "KEY", "RELEASE"],
                 nodes.iter().map(row),
             );
         }),
@@ -88,8 +88,9 @@ fn remove(manager: &mut ManagerClient, name: &str, force: bool, wait_seconds: u6
     }
 }
 
-fn row(node: &NodeView) -> [String; 5] {
+fn row(node: &NodeView) -> [String; 6] {
     let state = match (node.up, node.role) {
+        _ if node.mismatched => "mismatched",
         (true, _) => "up",
         (false, Role::Gateway) => "down",
         (false, Role::Client | Role::Admin | Role::Ephemeral) => "-",
@@ -100,5 +101,6 @@ fn row(node: &NodeView) -> [String; 5] {
         state.into(),
         node.volumes.to_string(),
         node.key.to_string(),
+        node.release.clone().unwrap_or_else(|| "-".into()),
     ]
 }

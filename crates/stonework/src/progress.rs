@@ -40,12 +40,19 @@ impl Progress {
 }
 
 /// Calls `poll`, which queries the manager, until it returns an outcome.
-pub fn follow<T>(mut poll: impl FnMut(&mut Progress) -> Result<Option<T>>) -> Result<T> {
-    let mut progress = Progress::new();
+pub fn follow<T>(poll: impl FnMut(&mut Progress) -> Result<Option<T>>) -> Result<T> {
+    follow_on(&mut Progress::new(), poll)
+}
+
+/// The same, for one step of a command that has several.
+pub fn follow_on<T>(
+    progress: &mut Progress,
+    mut poll: impl FnMut(&mut Progress) -> Result<Option<T>>,
+) -> Result<T> {
     let mut answered_at = Instant::now();
     let mut waiting = None;
     loop {
-        match poll(&mut progress) {
+        match poll(progress) {
             Ok(Some(outcome)) => return Ok(outcome),
             Ok(None) => (answered_at, waiting) = (Instant::now(), None),
             Err(error) => {

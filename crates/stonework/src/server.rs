@@ -275,7 +275,7 @@ fn follow_departure(manager: &mut ManagerClient, name: &str) -> Result<Option<Se
 fn list(servers: &[ServerView]) {
     table(
         [
-            "NAME", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "IN-SYNC", "USED", "FREE",
+            "NAME", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "IN-SYNC", "USED", "FREE", "RELEASE",
         ],
         servers.iter().map(row),
     );
@@ -287,8 +287,12 @@ fn list(servers: &[ServerView]) {
     }
 }
 
-fn row(server: &ServerView) -> [String; 8] {
-    let mut state = String::from(if server.up { "up" } else { "down" });
+fn row(server: &ServerView) -> [String; 9] {
+    let mut state = String::from(match (server.up, server.mismatched) {
+        (true, _) => "up",
+        (false, true) => "mismatched",
+        (false, false) => "down",
+    });
     if server.state != ServerState::Active {
         state += &format!(", {}", server.state);
     }
@@ -314,5 +318,6 @@ fn row(server: &ServerView) -> [String; 8] {
         server.in_sync_groups.to_string(),
         size(server.used_bytes),
         size(server.free_bytes),
+        server.release.clone().unwrap_or_else(|| "-".into()),
     ]
 }

@@ -61,6 +61,16 @@ fn show(status: &Status) {
     let [used, free, provisioned] = [space.used_bytes, space.free_bytes, space.provisioned_bytes]
         .map(|bytes| Size(bytes).rounded());
     say!("space:    {used} used, {free} free, {provisioned} of volumes");
+    let releases = &status.releases;
+    let others = match releases.nodes_on_other_releases {
+        0 => String::new(),
+        count => format!(", but another on {count} of the nodes"),
+    };
+    say!(
+        "release:  {}{others}; format {}",
+        releases.manager,
+        releases.format
+    );
     if status.health != Health::Ok {
         say!(
             "repair:   {}% done, throttle {}",

@@ -11,7 +11,7 @@ use stonework_manager_core::is_same_domain;
 
 use crate::admin::Admin;
 use crate::output::say;
-use crate::progress::follow;
+use crate::progress::{Progress, follow_on};
 
 #[derive(Args)]
 #[group(required = true, multiple = false)]
@@ -77,31 +77,42 @@ impl Selection {
 impl CanStop {
     /// Returns the servers' names, once they can be spared.
     fn wait(self, manager: &mut ManagerClient) -> Result<Vec<String>> {
-        // A server that hangs still counts as up for some seconds, so only heartbeats sent since this
-        // command began are believed. Servers send one every second.
-        const REPORT_TIME: Duration = Duration::from_secs(3);
-        let names = self.servers.names(manager)?;
-        let started = Instant::now();
-        let timeout = Duration::from_secs(self.wait).max(REPORT_TIME);
-        follow(|progress| {
-            let within = started.elapsed().min(REPORT_TIME);
-            let blockers = manager.blockers_to_stopping(&names, within)?.join(", ");
-            if blockers.is_empty() {
-                return Ok(Some(()));
-            }
-            let message = format!(
-                "stopping {} now could stall guests: {blockers}",
-                names.join(", ")
-            );
-            ensure!(
-                started.elapsed() < timeout,
-                Refusal::new(RefusalKind::InUse, message).hint("give them time with --wait")
-            );
-            progress.show(0, &blockers);
-            Ok(None)
-        })?;
+        let (names, timeout) = (self.servers.names(manager)?, Duration::from_secs(self.wait));
+        let show = |progress: &mut Progress, blockers: &str| progress.show(0, blockers);
+        await_stoppable(manager, &names, timeout, &mut Progress::new(), show)?;
         Ok(names)
     }
+}
+
+/// Waits until the servers can be spared, and shows meanwhile why they cannot.
+pub fn await_stoppable(
+    manager: &mut ManagerClient,
+    names: &[String],
+    timeout: Duration,
+    progress: &mut Progress,
+    show: impl Fn(&mut Progress, &str),
+) -> Result<()> {
+    // A server that hangs still counts as up for some seconds, so only heartbeats sent since this
+    // command began are believed. Servers send one every second.
+    const REPORT_TIME: Duration = Duration::from_secs(3);
+    let started = Instant::now();
+    follow_on(progress, |progress| {
+        let within = started.elapsed().min(REPORT_TIME);
+        let blockers = manager.blockers_to_stopping(names, within)?.join(", ");
+        if blockers.is_empty() {
+            return Ok(Some(()));
+        }
+        let message = format!(
+            "stopping {} now could stall guests: {blockers}",
+            names.join(", ")
+        );
+        ensure!(
+            started.elapsed() < timeout.max(REPORT_TIME),
+            Refusal::new(RefusalKind::InUse, message).hint("give them time with --wait")
+        );
+        show(progress, &blockers);
+        Ok(None)
+    })
 }
 
 pub fn can_stop(admin: &Admin, manager: &mut ManagerClient, arguments: CanStop) -> Result<()> {

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use stonework_base::FORMATS;
+
 use crate::VERSION;
 
 /// Why a frame is not a message.
@@ -16,8 +18,9 @@ pub enum BadMessage {
     Malformed,
 }
 
-pub(crate) fn encode(message: &impl BorshSerialize, head: &mut Vec<u8>) {
-    (VERSION, message)
+pub(crate) fn encode(format: u8, message: &impl BorshSerialize, head: &mut Vec<u8>) {
+    debug_assert!(FORMATS.contains(format));
+    (format, message)
         .serialize(head)
         .expect("writing to memory cannot fail");
 }
@@ -25,10 +28,18 @@ pub(crate) fn encode(message: &impl BorshSerialize, head: &mut Vec<u8>) {
 /// The head, and the payload that follows it.
 pub(crate) fn decode<T: BorshDeserialize>(frame: Bytes) -> Result<(T, Bytes), BadMessage> {
     let mut rest = match &frame[..] {
-        [VERSION, rest @ ..] => rest,
+        [format, rest @ ..] if FORMATS.contains(*format) => rest,
         [version, ..] => return Err(BadMessage::Version(*version)),
         [] => return Err(BadMessage::Malformed),
     };
     let head = T::deserialize(&mut rest).map_err(|_| BadMessage::Malformed)?;
     Ok((head, frame.slice(frame.len() - rest.len()..)))
+}
+
+#[test]
+fn the_protocols_names_have_the_formats_that_the_release_knows() {
+    let name = |format| format!("stonework-data/{format}");
+    let earlier = (FORMATS.oldest < VERSION).then(|| name(FORMATS.oldest));
+    assert_eq!(crate::PROTOCOL_NAME, name(VERSION));
+    assert_eq!(crate::EARLIER_PROTOCOL_NAME, earlier.as_deref());
 }

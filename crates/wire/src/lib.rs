@@ -20,8 +20,11 @@ pub use shared::{
 /// Names the protocol and its [`VERSION`] in the handshake, so that another release is refused by name.
 pub const PROTOCOL_NAME: &str = "stonework-data/11";
 
-/// The format of the frames.
-pub const VERSION: u8 = 11;
+/// The same for the format before, while this release knows that too.
+pub const EARLIER_PROTOCOL_NAME: Option<&str> = None;
+
+/// The newest format of the frames.
+pub const VERSION: u8 = stonework_base::FORMATS.newest;
 
 /// The longest frame, which an `Amend` with all its certificates may need.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;

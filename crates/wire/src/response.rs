@@ -113,7 +113,12 @@ impl Response {
 
     /// Appends the start of the frame to `head`, and returns the rest.
     pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
-        frame::encode(self, head);
+        self.encode_in(crate::VERSION, head)
+    }
+
+    /// The same, in the format that a link has agreed on.
+    pub fn encode_in(&self, format: u8, head: &mut Vec<u8>) -> Bytes {
+        frame::encode(format, self, head);
         self.payload.clone()
     }
 

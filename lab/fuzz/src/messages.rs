@@ -1,8 +1,8 @@
 //! What nodes send each other. Whatever decodes also encodes to the same bytes.
 
 use bytes::Bytes;
-use stonework_control::message as control;
-use stonework_map::{CatalogChange, Code, Parts, Rows};
+use stonework_control::{Greeting, Switch, message as control};
+use stonework_map::{CatalogChange, Code, NodeKey, Parts, Rows, Signed};
 use stonework_seal::EntrySeal;
 use stonework_wire::{
     Announcement, Ask, Body, EntryHeader, EntryKind, Finished, Highest, Named, Priority, Refusal,
@@ -142,11 +142,16 @@ fn wire_seeds() -> Vec<Vec<u8>> {
 }
 
 fn run_control(input: &[u8]) {
+    let Ok((speaker, greeting)) = control::sender(input) else {
+        return;
+    };
+    assert!(speaker.to_string().is_ascii());
+    let (format, greeting) = (control::VERSION, greeting.as_ref());
     if let Ok(request) = control::decode::<control::Request>(input) {
-        assert_eq!(control::encode(&request), input);
+        assert_eq!(control::encode_in(format, greeting, &request), input);
     }
     if let Ok(response) = control::decode::<control::Response>(input) {
-        assert_eq!(control::encode(&response), input);
+        assert_eq!(control::encode_in(format, greeting, &response), input);
     }
 }
 
@@ -154,7 +159,12 @@ fn run_control(input: &[u8]) {
 fn control_seeds() -> Vec<Vec<u8>> {
     let pinned = include_str!("../../../crates/control/tests/format.txt").lines();
     let bodies = pinned.filter_map(|line| hex::decode(line).ok());
+    let switch = Signed::new(Switch { format: 12 }, &NodeKey::from_seed([1; 32]));
+    let request = control::Request::Rows { from: 1 };
+    let greeted = [None, Some(switch)]
+        .map(|it| control::encode_in(control::VERSION, Some(&Greeting::new(it)), &request));
     bodies
         .flat_map(|body| [[&[control::VERSION], &body[..]].concat(), body])
+        .chain(greeted)
         .collect()
 }

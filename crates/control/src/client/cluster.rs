@@ -131,6 +131,13 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::StartScrub), Number)
     }
 
+    /// Has the cluster leave the formats before this one, for good. That is
+    /// [`Unconfirmed`](RefusalKind::Unconfirmed) until every server has it on its disk.
+    pub fn switch_format(&mut self, format: u8, force: bool) -> Result<(), Error> {
+        self.admin(AdminRequest::SwitchFormat { format, force })
+            .map(drop)
+    }
+
     /// Sets the throttle on each server's rebuilding; `None` for no limit.
     pub fn set_rebuild_rate(&mut self, bytes_per_second: Option<u64>) -> Result<(), Error> {
         self.admin(AdminRequest::SetRebuildRate { bytes_per_second })

@@ -14,14 +14,16 @@ mod volumes;
 use std::io;
 use std::time::{Duration, Instant};
 
-use stonework_map::{BadRecord, Declined, NodeKey, PublicKey, WrongKey};
+use stonework_map::{BadRecord, Declined, NodeKey, PublicKey, Signed, WrongKey};
 use stonework_net::{self as net, Connection};
 
 use crate::handshakes::Handshakes;
 use crate::message::{
     self, AdminRequest, BadMessage, NodeRequest, Reply, Request, Response, Stamp,
 };
-use crate::{Attachments, ManagerAddress, Refusal, RefusalKind, Waiting};
+use crate::{
+    Attachments, Greeting, ManagerAddress, Mismatch, Refusal, RefusalKind, Switch, Waiting,
+};
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,9 @@ pub enum Error {
     /// The response lacks a key that the volume's record calls for.
     #[error("cannot believe the manager: {0}")]
     Key(#[from] WrongKey),
+    /// The manager has done nothing, since it runs a release that cannot work with this one.
+    #[error(transparent)]
+    Mismatch(#[from] Mismatch),
 }
 
 impl Error {
@@ -61,11 +66,12 @@ impl Error {
         }
     }
 
-    /// A [refusal's code](RefusalKind::code), or `unreachable`, or else `failed`.
+    /// A [refusal's code](RefusalKind::code), or `unreachable` or `release_mismatch`, or else `failed`.
     pub fn code(&self) -> &'static str {
         match self {
             Self::Refused(refusal) => refusal.kind.code(),
             Self::Unreachable { .. } => "unreachable",
+            Self::Mismatch(_) => "release_mismatch",
             Self::Message(_) | Self::Record(_) | Self::Key(_) => "failed",
         }
     }
@@ -117,6 +123,11 @@ pub struct ManagerClient {
     subject: Option<(String, stonework_map::VolumeId)>,
     /// What its last watch has returned, and the digest of the manager's own part of that.
     watched: (Attachments, u64),
+    greeting: Greeting,
+    /// The newest format that the last manager to answer knows too.
+    format: u8,
+    /// The switch in that manager's greeting.
+    heard_switch: Option<Signed<Switch>>,
 }
 
 impl Clone for ManagerClient {
@@ -127,6 +138,8 @@ impl Clone for ManagerClient {
             link: None,
             watched: Default::default(),
             subject: self.subject.clone(),
+            greeting: self.greeting.clone(),
+            heard_switch: None,
             ..*self
         }
     }
@@ -145,6 +158,9 @@ impl ManagerClient {
             preferred: 0,
             last_change: 0,
             subject: None,
+            greeting: Greeting::new(None),
+            format: message::VERSION,
+            heard_switch: None,
         }
     }
 
@@ -160,6 +176,16 @@ impl ManagerClient {
             max_volumes: count.try_into().ok(),
             ..self
         }
+    }
+
+    /// For a server: shows the manager, with each request, that it has this switch on its disk.
+    pub fn show_switch(&mut self, switch: Option<Signed<Switch>>) {
+        self.greeting.switch = switch;
+    }
+
+    /// The last switch that the manager has told of.
+    pub fn heard_switch(&self) -> Option<&Signed<Switch>> {
+        self.heard_switch.as_ref()
     }
 
     /// The key that signs the map.
@@ -180,7 +206,6 @@ impl ManagerClient {
     /// Finds the manager that leads, and has it handle the request. `held` is how long it may
     /// rightly hold its response.
     fn call(&mut self, request: &Request, held: Duration) -> Result<Reply, Error> {
-        let frame = message::encode(request);
         let count = self.manager.addresses.len();
         let started = Instant::now();
         // When a manager last said that another leads or is about to.
@@ -196,6 +221,7 @@ impl ManagerClient {
                 self.unreachable(net::Error::Io(io::Error::other("no address is configured")));
             let mut is_worth_retrying = false;
             for _ in 0..count {
+                let frame = message::encode_in(self.format, Some(&self.greeting), request);
                 match self.call_preferred(&frame, held, &mut handshakes) {
                     Err(Error::Refused(
                         refusal @ Refusal {
@@ -215,7 +241,10 @@ impl ManagerClient {
                     }
                     // A refusal tells the caller more than a manager that is down, so it is the
                     // failure that is kept.
-                    Err(Error::Unreachable { reason, .. }) if failure.refusal().is_none() => {
+                    Err(mismatch @ Error::Mismatch(_)) => failure = mismatch,
+                    Err(Error::Unreachable { reason, .. })
+                        if matches!(failure, Error::Unreachable { .. }) =>
+                    {
                         is_worth_retrying |= count > 1 && matches!(reason, net::Error::TimedOut);
                         failure = self.unreachable(reason);
                     }
@@ -283,7 +312,18 @@ impl ManagerClient {
     }
 
     fn handle_response(&mut self, link: Connection, frame: &[u8]) -> Result<Reply, Error> {
-        let response: Response = message::decode(frame)?;
+        let ((manager, greeting), caller) = (message::sender(frame)?, self.greeting.speaker());
+        let format = manager.formats.agree(caller.formats);
+        self.format = format.ok_or(Mismatch { manager, caller })?;
+        self.heard_switch = greeting.and_then(|it| it.switch);
+        let response: Response = match message::decode(frame) {
+            // Only a manager that does not lead answers before it has read its caller's greeting.
+            Err(BadMessage::Version(_)) => Err(Refusal::new(
+                RefusalKind::Standby,
+                "no manager was found that leads",
+            )),
+            decoded => decoded?,
+        };
 
         // The manager reads only one request from a key that it did not know, so such a connection
         // is of no more use.

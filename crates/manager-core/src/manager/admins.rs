@@ -296,6 +296,9 @@ impl Manager {
             SetRebuildRate { bytes_per_second } => {
                 return servers::set_rebuild_rate(registry, bytes_per_second).map(done);
             }
+            SwitchFormat { format, force } => {
+                return self.releases.switch(registry, format, force).map(done);
+            }
             Resume { force } => {
                 return self
                     .recovery

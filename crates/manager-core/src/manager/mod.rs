@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | [`Registry`] | all that has been decided, and the key that signs it | yes |
 //! | [`Liveness`], [`Watchers`] | which servers and nodes are up, and what they last said; the time | no |
+//! | [`Releases`] | which release each node runs | no |
 //! | [`Heartbeats`] | what each server has yet to be told | no |
 //! | [`Records`] | the petitions that wait, and the proposals that are on their way | no |
 //! | [`VoteChecks`] | the commits whose signatures are being checked | no |
@@ -27,6 +28,7 @@
 
 mod admins;
 mod events;
+mod greetings;
 mod hosts;
 mod interventions;
 mod reports;
@@ -51,6 +53,7 @@ use crate::quotas::Quotas;
 use crate::records::{Parts, Records, Sender, Stale, Ticket};
 use crate::recovery::Recovery;
 use crate::registry::{Principal, Registry, State};
+use crate::releases::Releases;
 use crate::requests::{keys, maintenance};
 use crate::rights::Rights;
 use crate::rows::Change;
@@ -116,6 +119,7 @@ pub struct Manager {
     registry: Registry,
     liveness: Liveness,
     watchers: Watchers,
+    releases: Releases,
     heartbeats: Heartbeats,
     records: Records,
     vote_checks: VoteChecks,
@@ -154,6 +158,7 @@ impl Manager {
         let mut manager = Self {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
+            releases: Releases::new(&registry),
             heartbeats: Heartbeats::new(now),
             records: Records::default(),
             vote_checks: VoteChecks::default(),
@@ -226,6 +231,7 @@ impl Manager {
     pub fn handle_link_down(&mut self, link: Link, key: PublicKey, now: Instant) {
         self.liveness.set_time(now);
         self.rights.forget(link);
+        self.releases.handle_link_down(link);
         if let Some(Held::Record(volume, _)) = self.polls.handle_link_down(link) {
             self.records.withdraw(volume, Sender::Link(link));
         }
@@ -406,6 +412,7 @@ impl Manager {
             registry: &self.registry,
             liveness: &self.liveness,
             watchers: &self.watchers,
+            releases: &self.releases,
             planner: &self.planner,
             wall_clock: self.wall_clock,
             database_space: self.database_space,
@@ -457,6 +464,7 @@ impl Manager {
         }
         self.liveness.review_blank_disks(&mut self.registry);
         maintenance::expire(&mut self.registry, self.wall_clock.as_secs());
+        self.releases.review(&mut self.registry);
         self.notice_absent_nodes();
         self.review_doubts();
         self.records.check_more(&self.registry);

@@ -185,7 +185,9 @@ impl Plan<'_> {
                 .is_zero()
         };
         self.registry.servers[&server].intent == Intent::Abandon
-            || !self.liveness.is_probably_up(server) && has_run_out()
+            || !self.liveness.is_probably_up(server)
+                && !self.liveness.is_mismatched(server)
+                && has_run_out()
     }
 
     /// Ends the group's move if it is done. Returns the joiner if time counts against that: it lacks
@@ -284,7 +286,8 @@ impl Plan<'_> {
             self.try_dismiss_former(id);
             return;
         }
-        if is_off && awaits_maintenance(self.registry, self.liveness, &group, joiner) {
+        let is_awaited = || awaits_maintenance(self.registry, self.liveness, &group, joiner);
+        if is_off && (self.liveness.is_mismatched(joiner) || is_awaited()) {
             return self.memory.joiners.keep_clocks(|&it| it != id);
         }
 

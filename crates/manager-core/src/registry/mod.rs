@@ -17,6 +17,7 @@ mod checksum;
 mod clones;
 mod doubts;
 mod events;
+mod format;
 #[cfg(test)]
 mod format_tests;
 mod frozen;
@@ -48,6 +49,7 @@ use stonework_map::{
 pub(crate) use self::attachments::MAX_ATTACHMENTS;
 use self::attachments::VolumeAttachments;
 pub(crate) use self::events::{Event, RecordRef};
+pub(crate) use self::format::FormatState;
 use self::group_changes::GroupChanges;
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::namesakes::provisional_node_name;

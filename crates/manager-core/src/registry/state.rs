@@ -13,7 +13,9 @@ use std::io;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_control::{Allowance, ApiTokenView, AttachmentId, Purpose, Revocation, Role};
+use stonework_control::{
+    Allowance, ApiTokenView, AttachmentId, FIRST_FORMAT, FORMATS, Purpose, Revocation, Role,
+};
 use stonework_ledger::Standing;
 use stonework_map::{
     Access, Group, GroupId, Limits, LogId, LogSeat, LostMembers, PinId, PublicKey, Record,
@@ -21,6 +23,7 @@ use stonework_map::{
 };
 use stonework_mutant::mutant;
 
+use super::FormatState;
 use super::checksum::{self, Checksum};
 use crate::audit::UnloggedAct;
 use crate::domains;
@@ -31,6 +34,8 @@ use crate::rows::{Change, LoadError, Row};
 /// the others.
 const META_KEY: &[u8] = b"meta 9";
 
+/// Every release looks for this row before any other, so its bytes never change.
+const FORMAT: u8 = b'%';
 const VOLUMES: u8 = b'v';
 const UNLOGGED_ACTS: u8 = b'u';
 
@@ -576,6 +581,7 @@ pub struct State {
     pub meta: Meta,
     committed_meta: Option<Meta>,
     checksum: Checksum,
+    pub(super) format: Table<(), FormatState>,
     pub(crate) servers: Table<ServerId, ServerEntry>,
     pub(crate) nodes: Table<String, NodeEntry>,
     pub(crate) groups: Table<GroupId, Stored<Group>>,
@@ -614,12 +620,19 @@ impl State {
         let mut state = Self::load(&[], manager).expect("there are no rows to be wrong");
         state.meta.is_recovering = false;
         state.meta.is_blank = false;
+        if FORMATS.newest > FIRST_FORMAT {
+            (state.format).insert((), FormatState::Confirmed(FORMATS.newest));
+        }
         state
     }
 
     /// Reads the rows. Without any, the state has been lost, and must be recovered.
     pub fn load(rows: &[Row], manager: PublicKey) -> Result<Self, LoadError> {
         // A release with another format may have another checksum too, so the format comes first.
+        let format = Table::<(), FormatState>::load(FORMAT, rows)?;
+        if let Some(later) = format.values().find(|it| it.required() > FORMATS.newest) {
+            return Err(LoadError::LaterFormat(later.required()));
+        }
         let meta_row = rows.iter().find(|(key, _)| key == META_KEY);
         if meta_row.is_none() && !rows.is_empty() {
             return Err(LoadError::Format);
@@ -649,6 +662,7 @@ impl State {
             meta,
             committed_meta,
             checksum,
+            format,
             servers: Table::load(b's', rows)?,
             nodes: Table::load(b'n', rows)?,
             groups: Table::load(b'g', rows)?,
@@ -673,6 +687,7 @@ impl State {
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Vec<Change> {
         let mut changes = Vec::new();
+        self.format.take_changes(&mut changes);
         self.servers.take_changes(&mut changes);
         self.nodes.take_changes(&mut changes);
         self.groups.take_changes(&mut changes);

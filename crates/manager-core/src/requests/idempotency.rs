@@ -147,6 +147,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | ShowVolume { .. }
         | ListSnapshots { .. }
         | NoteOrigin { .. }
+        | SwitchFormat { .. }
         | ListServers
         | ListNodes { .. }
         | Status { .. }

@@ -236,6 +236,9 @@ pub(crate) fn blockers_of_stopping(
                     Some(server) if server.is_up() && !is_sound(member) => "is not yet in sync",
                     Some(server) if server.is_up() && server.has_spoken_since(since) => continue,
                     Some(server) if server.is_up() => "has not just reported",
+                    Some(_) if liveness.is_mismatched(member) => {
+                        "runs a release that does not match the manager's"
+                    }
                     _ => "is down",
                 };
                 blockers.insert(format!("{} {trouble}", registry.server_name(member)));

@@ -204,6 +204,11 @@ impl<'a> HealthReport<'a> {
 
         let (mut reasons, mut notes) = self.explain(unwritable);
         reasons.splice(..0, self.unreadable_groups());
+        let (releases, now) = (self.views.releases, self.liveness.now());
+        let mismatches = releases.reasons(self.registry, now);
+        let has_mismatch = !mismatches.is_empty();
+        reasons.splice(..0, mismatches);
+        notes.extend(releases.note(self.registry));
         reasons.extend(self.views.crowded_domains());
         reasons.extend(
             troubled_logs
@@ -260,7 +265,7 @@ impl<'a> HealthReport<'a> {
                         .err()
                         .map(|_| Health::Degraded),
                 )
-                .chain((!awaited.is_empty()).then_some(Health::Degraded))
+                .chain((has_mismatch || !awaited.is_empty()).then_some(Health::Degraded))
                 .max()
                 .unwrap_or(Health::Ok),
             reasons,
@@ -280,6 +285,7 @@ impl<'a> HealthReport<'a> {
             suspects,
             scrub: self.scrub_view(),
             rebuild_bytes_per_second: self.registry.meta.rebuild_bytes_per_second,
+            releases: releases.status(self.registry, now),
         }
     }
 
@@ -354,7 +360,20 @@ impl<'a> HealthReport<'a> {
     /// What is wrong with the volume's log, in words that its name completes.
     fn log_trouble(&self, id: VolumeId) -> Option<(Health, &'static str)> {
         let troubles = [self.members_trouble(id), self.stewards_trouble(id)];
-        troubles.into_iter().flatten().max_by_key(|it| it.0)
+        let (health, trouble) = troubles.into_iter().flatten().max_by_key(|it| it.0)?;
+        // The other words would advise giving up servers that have all their data.
+        let mut members = log_members(self.registry.volume(id));
+        Some(
+            match members
+                .any(|it| self.liveness.get(it).is_some() && self.liveness.is_mismatched(it))
+            {
+                true => (
+                    health,
+                    "servers of another release are missing from the log of",
+                ),
+                false => (health, trouble),
+            },
+        )
     }
 
     /// Servers that report may yet be out of the steward's reach, or refuse its term. A volume that is
@@ -490,6 +509,9 @@ impl<'a> HealthReport<'a> {
         let nodes = registry.nodes.iter();
         nodes
             .filter(|(_, node)| is_listening && node.role == Role::Gateway)
+            .filter(|(_, node)| {
+                !(self.views.releases).is_mismatched(&node.key, self.liveness.now())
+            })
             .filter_map(|(name, _)| explain(name))
             .collect()
     }
@@ -545,7 +567,8 @@ impl<'a> HealthReport<'a> {
             .views
             .planner
             .too_many_down(self.registry, self.liveness);
-        if let Some((down, limit)) = too_many_down {
+        let has_mismatch = (self.liveness.servers()).any(|it| self.liveness.is_mismatched(it));
+        if let Some((down, limit)) = too_many_down.filter(|_| !has_mismatch) {
             reasons.push(format!(
                 "{down} servers are down, over the limit of {limit}, so none is being replaced; bring them back, or \
                  give up on some with `stonework server remove --force`"
@@ -602,6 +625,9 @@ impl<'a> HealthReport<'a> {
         let heard = &self.liveness[server];
         if self.registry.is_revoked(server) {
             return Some("has been revoked".into());
+        }
+        if self.liveness.is_mismatched(server) {
+            return None;
         }
         if entry.address.is_none() {
             return Some("has never reported".into());

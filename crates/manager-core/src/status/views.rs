@@ -15,6 +15,7 @@ use super::usage::billed_usage;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{AttachmentEntry, Intent, Registry};
+use crate::releases::Releases;
 use crate::watchers::Watchers;
 use crate::{confirmation, names, quotas};
 
@@ -27,6 +28,7 @@ pub(crate) struct Views<'a> {
     pub(crate) registry: &'a Registry,
     pub(crate) liveness: &'a Liveness,
     pub(crate) watchers: &'a Watchers,
+    pub(crate) releases: &'a Releases,
     pub(crate) planner: &'a Planner,
     /// Since 1970.
     pub(crate) wall_clock: Duration,
@@ -199,6 +201,9 @@ impl Views<'_> {
             recent_versions: 0,
             rebuilt_bytes: heard.counters.rebuilt_bytes,
             damaged: heard.counters.damaged,
+            release: self.releases.release_of(&entry.key),
+            mismatched: self.liveness.is_mismatched(id),
+            run: (heard.is_admitted()).then(|| format!("{:x}", entry.standing.incarnation().0)),
         }
     }
 
@@ -220,6 +225,8 @@ impl Views<'_> {
             key: node.key,
             up: self.watchers.is_up(name, self.liveness.now()),
             volumes,
+            release: self.releases.release_of(&node.key),
+            mismatched: self.releases.is_mismatched(&node.key, self.liveness.now()),
         })
     }
 }

@@ -58,6 +58,14 @@ pub enum DatabaseError {
          export its volumes with that release, and import them into a new cluster: from release 0.1, `stonework upgrade` does both"
     )]
     Format,
+    /// The database or a server shows that a later release has switched the cluster.
+    #[error(
+        "the cluster is in format {0}, and release {release} knows none after {newest}\n\
+         hint: install the release that the other nodes run",
+        release = stonework_control::Release::THIS,
+        newest = stonework_control::FORMATS.newest
+    )]
+    LaterFormat(u8),
     /// The rows are not those that were committed.
     #[error(
         "the manager's database is damaged\n\
@@ -104,6 +112,7 @@ impl From<LoadError> for DatabaseError {
     fn from(error: LoadError) -> Self {
         match error {
             LoadError::Format => Self::Format,
+            LoadError::LaterFormat(format) => Self::LaterFormat(format),
             LoadError::Damaged => Self::Damaged,
             LoadError::OtherKey(key) => Self::OtherKey(key),
         }

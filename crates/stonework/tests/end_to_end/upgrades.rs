@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use serde_json::json;
 use stonework_control::message::{self, Response};
 use stonework_net::Connection;
 use stonework_wire::PROTOCOL_NAME;
 
 use stonework_dev::Signal;
 
-use crate::harness::{Load, MIB, Run, Site, TIMEOUT, TestCluster, eventually};
+use crate::harness::{Api, Load, MIB, Run, Site, TIMEOUT, TestCluster, eventually};
 
 #[test]
 fn every_node_stops_cleanly_on_sigterm_and_a_rolling_restart_costs_the_guest_no_error() {
@@ -44,6 +45,40 @@ fn every_node_stops_cleanly_on_sigterm_and_a_rolling_restart_costs_the_guest_no_
     site.start("g");
     load.finish();
     site.wait_ok();
+}
+
+#[test]
+fn the_api_has_the_steps_of_an_upgrade_for_admins_only() {
+    let cluster = TestCluster::up("--servers 6 --size 16M");
+    let (admin, tenant) = (
+        cluster.api_as("ops --admin"),
+        cluster.tenant("acme", "--quota 1G"),
+    );
+    for line in ["GET /releases", "GET /racks/rack-0/can-stop"] {
+        tenant.ask(line).fails(403, "forbidden");
+    }
+    let switch = |api: &Api, format| api.send("PUT /format", json!({ "format": format }));
+    switch(&tenant, message::VERSION).fails(403, "forbidden");
+    switch(&admin, message::VERSION).is(204);
+    switch(&admin, message::VERSION + 1).fails(422, "invalid");
+    admin
+        .ask("GET /racks/none/can-stop")
+        .fails(404, "not_found");
+
+    let releases = admin.ask("GET /releases").is(200);
+    let nodes = releases["nodes"].as_array().unwrap();
+    assert_eq!(releases["manager"], env!("CARGO_PKG_VERSION"));
+    assert!(nodes.len() == 7 && nodes.iter().all(|it| it["release"] == releases["manager"]));
+
+    let can_stop = || admin.ask("GET /racks/rack-1/can-stop").is(200)["can_stop"] == true;
+    eventually("the rack can be spared", can_stop);
+    cluster.stop("server-0").unwrap();
+    eventually("it cannot beside a stopped server", || !can_stop());
+    cluster.start(&["server-0"]).unwrap();
+    eventually("the server has another run", || {
+        let run = admin.ask("GET /releases").is(200)["nodes"][0]["run"].clone();
+        run.is_string() && run != nodes[0]["run"]
+    });
 }
 
 #[test]
