@@ -8,6 +8,7 @@
 //!
 //! Each seed draws one *kind* of run from [`KINDS`], which draws its own steps.
 
+mod groups;
 mod logs;
 mod records;
 mod registers;
@@ -32,6 +33,7 @@ const KINDS: &[fn(&mut Run)] = &[
     logs::go_on_after_being_deposed,
     records::restore_between_records,
     records::restore_twice_after_a_commit,
+    groups::race_for_seats,
     segments::replace_among_writes,
     segments::replace_by_a_liar,
     segments::commit_as_a_member_leaves,
