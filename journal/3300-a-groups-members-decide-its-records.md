@@ -40,6 +40,8 @@ A model of three managers, nine servers and one liar, with lost, repeated and mi
 
 The simulator's judge now convicts two records of a group that cannot be of one history, whether or not a write is lost. Its liars hide proposals, and a third of its scripted replacements are left halfway. Thirteen mutants have a story each.
 
+A new kind of seed races restored and twin managers for the seats, beside liars, lost ballots and power cuts. 44,000 of them found nothing. The first 2,000 catch 6 of the 10 mutants of the ballots themselves, the rarest once. They miss `few_vouchers`, `ballots_unsynced`, `lowest_group_proposal` and `counts_others_ballots`.
+
 **Wrong guesses.**
 
 - We expected a mutant for a member that hides its newer record. None can be caught: that member does not store a proposal for an older record, so the second round never ends.
@@ -49,6 +51,7 @@ The simulator's judge now convicts two records of a group that cannot be of one 
 ## What it costs
 
 A record takes four more messages between each member and the manager, and up to two syncs at the member. A move has two records. No guest waits for them, unless its group has lost its quorum, and then they follow the grace period.
+Draining one of eight servers, with seven moves and 32 MiB in memory, took 255 to 263 ms where it had taken 184 to 206, in three alternate runs on a busy machine. In a fleet each round waits for up to one more report, which we have not measured.
 A member with a hung disk no longer counts among the m.
 
 ## What remains
