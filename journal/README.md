@@ -483,4 +483,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |
 | [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
+| [3441](3441-what-a-write-and-a-small-read-cost.md) | What a write and a small read cost |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |
