@@ -304,11 +304,12 @@ fn a_live_export_is_a_snapshot_and_leaves_none_however_it_ends() {
     let cluster = TestCluster::up("--servers 6 --size 128M");
     let (mut disk, mut admin) = (cluster.disk(), cluster.admin().unwrap());
     (0..128).for_each(|index| disk.write(index * MIB, &[1; 4096]).unwrap());
-    shell(&cluster, "mkfifo pipe").succeeds();
 
     for ending in ["finished", "interrupted", "killed"] {
-        let mut export = start(&cluster, "volume export vol0 pipe --live");
-        let (mut pipe, mut image) = (fs::File::open(cluster.path("pipe")).unwrap(), vec![0]);
+        // Another test's child may hold a pipe open between its fork and its exec, which keeps the unread bytes.
+        shell(&cluster, &format!("mkfifo {ending}")).succeeds();
+        let mut export = start(&cluster, &format!("volume export vol0 {ending} --live"));
+        let (mut pipe, mut image) = (fs::File::open(cluster.path(ending)).unwrap(), vec![0]);
         pipe.read_exact(&mut image).unwrap();
         assert_eq!(admin.list_snapshots("vol0").unwrap().len(), 1);
         match ending {
