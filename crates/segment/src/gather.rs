@@ -28,6 +28,10 @@ const DEADLINE: Duration = Duration::from_secs(5);
 const OVERDUE: Duration = Duration::from_millis(50);
 const OVERDUE_PATIENCES: u32 = 8;
 
+/// Background reads leave the budget to the guests, but a guest waits for the cleaner sooner or later. So they
+/// are hedged after so many times their patience, if others are prompter.
+const BACKGROUND_PATIENCES: u32 = 2;
+
 /// A hedge is considered at least this often, since the patience outlives the load that has stretched it.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -427,8 +431,14 @@ impl<'a> Gather<'a> {
             return;
         };
 
-        let age = now - oldest.sent;
-        if age >= OVERDUE && !self.has_prompter_sources(oldest.source, age) {
+        let (age, is_background) = (now - oldest.sent, self.reader.class == Class::Background);
+        let overdue = match is_background {
+            true => BACKGROUND_PATIENCES * patience,
+            false => OVERDUE.max(OVERDUE_PATIENCES * patience),
+        };
+        let overdue = oldest.sent + overdue.min(DEADLINE / 4);
+        let is_long = age >= OVERDUE || is_background && now >= overdue;
+        if is_long && !self.has_prompter_sources(oldest.source, age) {
             self.next_hedge = now + (age / 8).min(MAX_HEDGE_DELAY);
             if self.is_worth_waiting_for(oldest.source) {
                 self.deadline = now + DEADLINE;
@@ -436,10 +446,7 @@ impl<'a> Gather<'a> {
             return;
         }
 
-        // Nobody waits for a background read, so it leaves the budget to the guests.
-        let has_budget = self.reader.class != Class::Background
-            && peers.may_hedge(age >= peers::limit(patience));
-        let overdue = oldest.sent + OVERDUE.max(OVERDUE_PATIENCES * patience).min(DEADLINE / 4);
+        let has_budget = !is_background && peers.may_hedge(age >= peers::limit(patience));
         if !has_budget && now < overdue {
             let limit = peers::limit(patience);
             self.next_hedge = overdue.min(oldest.sent + if age < limit { limit } else { 2 * age });

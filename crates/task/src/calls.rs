@@ -26,8 +26,8 @@ const LONGEST_RESEND: Duration = Duration::from_secs(4);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 
-/// The ages of the waiting reads are worked out at most this often, since that takes a look at every call.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(5);
+/// The ages of the waiting reads are kept for this long for each call, since they take a look at every one.
+const SURVEY_INTERVAL_PER_CALL: Duration = Duration::from_micros(2);
 
 /// A request's body and payload.
 pub(crate) type Question = (Body, Bytes);
@@ -228,7 +228,7 @@ impl Calls {
 
     pub fn longest_read(&mut self, server: ServerId, priority: Priority, now: Time) -> Duration {
         let (oldest, surveyed_at) = &mut self.oldest_reads;
-        if now >= *surveyed_at + SURVEY_INTERVAL {
+        if now >= *surveyed_at + SURVEY_INTERVAL_PER_CALL * self.waiting.len() as u32 {
             *surveyed_at = now;
             oldest.clear();
             for call in self.waiting.values() {

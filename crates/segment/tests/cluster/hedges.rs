@@ -37,6 +37,16 @@ fn load(cluster: &mut Cluster, lines: &[Line], reads: usize) -> Outcome {
 }
 
 fn load_at_depth(cluster: &mut Cluster, lines: &[Line], reads: usize, depth: usize) -> Outcome {
+    load_as(Priority::Guest, cluster, lines, reads, depth)
+}
+
+fn load_as(
+    priority: Priority,
+    cluster: &mut Cluster,
+    lines: &[Line],
+    reads: usize,
+    depth: usize,
+) -> Outcome {
     let (segments, lines, before) = (cluster.segments.clone(), lines.to_vec(), cluster.requests());
     let times = cluster.run(async move {
         let context = segments.session().context();
@@ -48,10 +58,7 @@ fn load_at_depth(cluster: &mut Cluster, lines: &[Line], reads: usize, depth: usi
                     context.random::<u16>() % line.shape.blocks() as u16,
                     context.now(),
                 );
-                segments
-                    .read(line, &[block], Priority::Guest)
-                    .await
-                    .unwrap();
+                segments.read(line, &[block], priority).await.unwrap();
                 times.push(context.now() - start);
             }
             times
@@ -119,6 +126,39 @@ fn a_busy_cluster_gets_few_hedges_and_no_accusations() {
             );
             assert_eq!(cluster.accusations(), []);
         }
+    }
+}
+
+/// What the cleaner's reads take, once so many servers have this delay.
+fn background_load(late_servers: usize, delay: Delay) -> Outcome {
+    let (mut cluster, lines) = warm(Code::default());
+    load_as(Priority::Background, &mut cluster, &lines, 400, DEPTH);
+    (0..late_servers).for_each(|at| cluster.servers[at].delay = Box::new(delay));
+    load_as(Priority::Background, &mut cluster, &lines, 16_000, DEPTH)
+}
+
+#[test]
+fn background_reads_go_round_a_stalling_server() {
+    let stalls: [Delay; 2] = [
+        |_, random| stall_if(random.random_ratio(1, 50)),
+        |now, _| stall_if(now.as_millis() % 50 < 10),
+    ];
+    for stall in stalls {
+        let outcome = background_load(1, stall);
+        assert!(outcome.tail <= 5.0, "{outcome:?}");
+    }
+}
+
+#[test]
+fn background_reads_add_few_requests_where_all_servers_are_late() {
+    let loads: [Delay; 3] = [
+        |_, _| 50 * ROUND_TRIP,
+        |_, random| ROUND_TRIP.mul_f64(1.0 - 10.0 * random.random::<f64>().ln()),
+        |now, _| stall_if(now.as_millis() % 50 < 10),
+    ];
+    for delay in loads {
+        let outcome = background_load(Code::default().width(), delay);
+        assert!(outcome.requests_per_read <= 1.1, "{outcome:?}");
     }
 }
 
