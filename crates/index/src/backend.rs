@@ -17,6 +17,9 @@ pub(crate) trait Backend {
 
     fn free_parts(&self) -> u64;
 
+    /// The groups over which those are spread.
+    fn groups(&self) -> usize;
+
     /// Only guests' blocks are encrypted, and pages are not.
     fn cipher(&self, volume: VolumeId) -> &Cipher;
 
@@ -52,6 +55,10 @@ impl Backend for Servers {
 
     fn free_parts(&self) -> u64 {
         self.segments.free_parts()
+    }
+
+    fn groups(&self) -> usize {
+        self.segments.session().volume().shares.len()
     }
 
     fn cipher(&self, volume: VolumeId) -> &Cipher {

@@ -8,7 +8,7 @@
 //! The counts of a very large volume do not fit the memory. Its census covers one **window** of the
 //! catalogs at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
@@ -121,6 +121,8 @@ pub(crate) struct Goal<'a> {
     pub unpinned_parts: u64,
     /// Ascending segments that cannot be read.
     pub lost: &'a [SegmentId],
+    /// The parts that are being emptied already.
+    pub moving: Option<&'a BTreeSet<(SegmentId, u8)>>,
 }
 
 /// How far the walks may go in one commit.
@@ -328,6 +330,9 @@ impl Survey {
                 let count = self.parts[index as usize];
                 let bytes = u64::from(count & !HAS_DATA);
                 let blocks = bytes.div_ceil(BLOCK_BYTES as u64);
+                if goal.moving.is_some_and(|it| it.contains(&(segment, part))) {
+                    continue;
+                }
                 if bytes == 0 {
                     unnamed.insert(part);
                     gained += u64::from(!is_pinned);

@@ -1,19 +1,19 @@
 //! Decides what one commit does about garbage.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use stonework_map::{CatalogChange, Certified, Mark, Parts, SegmentId, Volume};
-use stonework_wire::Priority;
 
 use crate::Cleaning;
 use crate::census::{Allowance, Census, ENTRY_BYTES, Goal, Renewal, Survey, Victim};
-use crate::copy::{GENTLE, HASTY, copy, neighbours_together};
-use crate::extent::{Extent, gaps};
+use crate::copy::Haste;
+use crate::extent::Extent;
+use crate::lot::{Ahead, Lot, MAX_VICTIMS, Moved};
 use crate::tree::Tree;
-use crate::walk::{Place, Sight, Walk};
+use crate::walk::Place;
 use crate::writer;
 
 /// A census is due when a block has changed for so many bytes of the index, or so many parts. Its two
@@ -28,11 +28,7 @@ const MAX_QUICK_COST: u64 = 4096;
 /// Nobody can read during a close, and the manager begins the steward's work anew if it stalls for minutes.
 const MAX_CLOSING_WALK: Duration = Duration::from_secs(20);
 
-/// A cleaning chooses among the emptiest victims that have so many times the blocks that it copies.
-const CHOICE_FACTOR: u64 = 4;
-
 const MAX_COPIED_BLOCKS: u64 = 1 << 18;
-const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
 const MAX_PAGE_VICTIMS: usize = 1024;
 
 /// Between two commits a quorum has answered, so a segment that fails this often is probably lost. It is
@@ -103,6 +99,8 @@ pub(crate) struct Cleaned {
     /// The blocks that were copied out of pinned parts, and whether those were the last.
     pub renewed_blocks: u64,
     pub has_ended_renewal: bool,
+    /// The parts that are still to be gained.
+    wanted_parts: u64,
     unread: Vec<SegmentId>,
 }
 
@@ -115,49 +113,58 @@ pub(crate) struct Cleaner<'a> {
     /// The root's count, with the changes.
     pub churn_blocks: u64,
     pub cleaning: Cleaning,
-    /// Unlike that of `cleaning`, this may turn false during the copy.
-    pub is_gentle: &'a Cell<bool>,
+    /// It may change during a copy.
+    pub haste: &'a Rc<Cell<Haste>>,
     /// The most blocks that it may copy out of pinned parts.
     pub renewed_blocks: u64,
     pub limits: Limits,
 }
 
 impl Cleaner<'_> {
-    pub async fn run(&self, census: &mut Census, progress: &mut Progress) -> Cleaned {
+    /// Empties one lot at most, which is the one that was copied ahead if there is any.
+    pub async fn run(
+        &self,
+        census: &mut Census,
+        progress: &mut Progress,
+        ahead: Option<Ahead>,
+    ) -> Cleaned {
         let mut cleaned = Cleaned::default();
         // A victim may have been pinned since it was chosen.
         let may_move = |victim: &Victim| Some(victim.segment.mark) > self.pinned_through();
         census.data_victims.retain(may_move);
         census.page_victims.retain(may_move);
-        self.survey(census, progress, &mut cleaned).await;
+        self.survey(census, progress, ahead.as_ref(), &mut cleaned)
+            .await;
 
         let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
-        let mut wanted = self.cleaning.wanted_parts;
+        cleaned.wanted_parts = self.cleaning.wanted_parts;
         for (segment, parts) in census.dead.split_off(kept) {
-            wanted = wanted.saturating_sub(self.worth(segment, parts));
+            cleaned.wanted_parts =
+                (cleaned.wanted_parts).saturating_sub(self.worth(segment, parts));
             cleaned.drop_parts(segment, parts);
         }
         census.dead.shrink_to_fit();
 
-        match census.renewal.as_mut().filter(|_| self.renewed_blocks > 0) {
-            Some(renewal) => {
-                self.evacuate(
-                    &mut renewal.victims,
-                    u64::MAX,
-                    self.renewed_blocks,
-                    &mut cleaned,
-                )
-                .await;
-                cleaned.renewed_blocks = cleaned.extents.iter().map(Extent::len).sum();
-            }
-            None => {
-                let max_blocks = self.copy_parts() * self.tree.part_blocks();
-                let queue = &mut census.data_victims;
-                prefer_neighbours(queue.make_contiguous(), max_blocks, self.tree.part_blocks());
-                self.evacuate(queue, wanted, max_blocks, &mut cleaned).await;
-                (queue.make_contiguous()).sort_by_key(|victim| victim.counted_blocks);
-            }
-        }
+        let (tree, changes) = (self.tree, self.changes);
+        let renewal = census.renewal.as_mut().filter(|_| self.renewed_blocks > 0);
+        let moved = if let Some(ahead) = ahead {
+            (census.data_victims).retain(|it| !ahead.victims.contains(&(it.segment, it.part)));
+            ahead.finish(changes, self.pinned_through()).await
+        } else if let Some(Renewal { victims, .. }) = renewal {
+            let lot = Lot::take(tree, changes, victims, u64::MAX, self.renewed_blocks).await;
+            let moved = lot.copy(tree, self.mark, self.haste).await;
+            cleaned.renewed_blocks = moved.copies.extents.iter().map(Extent::len).sum();
+            moved
+        } else {
+            let (queue, max_blocks) = (
+                &mut census.data_victims,
+                self.copy_parts() * tree.part_blocks(),
+            );
+            let lot = Lot::choose(tree, changes, queue, cleaned.wanted_parts, max_blocks).await;
+            lot.copy(tree, self.mark, self.haste).await
+        };
+        cleaned.take(moved);
+
         let is_over = |it: &mut Renewal| {
             it.has_surveyed && it.victims.is_empty() || self.volume.pins.is_empty()
         };
@@ -175,12 +182,32 @@ impl Cleaner<'_> {
 
         progress.is_outdated &= !cleaned.has_begun_census;
         progress.is_outdated |= is_writing || !cleaned.unread.is_empty();
-        let was_awaited = self.tree.backend.is_awaited();
-        for &segment in cleaned.unread.iter().filter(|_| !was_awaited) {
+        let was_cut_short = self.haste.get().is_cut_short(self.tree);
+        for &segment in cleaned.unread.iter().filter(|_| !was_cut_short) {
             let failures = progress.failures.entry(segment).or_default();
             *failures = failures.saturating_add(1);
         }
         cleaned
+    }
+
+    /// Begins to copy the next lot, if this commit gains too little. `changes` has its copies too.
+    pub async fn go_ahead(
+        &self,
+        census: &mut Census,
+        cleaned: &Cleaned,
+        changes: &[Extent],
+    ) -> Option<Ahead> {
+        let (tree, wanted) = (self.tree, cleaned.wanted_parts);
+        let max_blocks = self.ahead_parts() * tree.part_blocks();
+        if wanted == 0 || max_blocks == 0 || tree.backend.is_awaited() {
+            return None;
+        }
+        let lot = Lot::choose(tree, changes, &mut census.data_victims, wanted, max_blocks).await;
+        Ahead::begin(lot, tree, self.mark, self.haste)
+    }
+
+    fn ahead_parts(&self) -> u64 {
+        (self.cleaning.ahead_parts).min(MAX_COPIED_BLOCKS / self.tree.part_blocks())
     }
 
     /// Whether another commit would get further, given what this one drops and takes.
@@ -195,13 +222,13 @@ impl Cleaner<'_> {
         // A census chooses only so many victims, so one that has gained anything may have left some.
         progress.is_outdated |= dropped > taken_parts;
 
-        let is_short = self.cleaning.allowed_parts > 0
+        let is_short = self.cleaning.may_copy()
             && dropped.saturating_sub(taken_parts) < self.cleaning.wanted_parts;
         let has_more = progress.bookmark.is_under_way()
             || !census.dead.is_empty()
             || is_short && progress.is_outdated;
 
-        if is_short && !has_more || progress.failures.len() > MAX_DATA_VICTIMS {
+        if is_short && !has_more || progress.failures.len() > MAX_VICTIMS {
             progress.failures.clear();
         }
         has_more
@@ -241,7 +268,6 @@ impl Cleaner<'_> {
     fn needs_census(&self, census: &Census, progress: &Progress) -> bool {
         let Cleaning {
             wanted_parts,
-            allowed_parts,
             recount,
             ..
         } = self.cleaning;
@@ -255,7 +281,7 @@ impl Cleaner<'_> {
         {
             return true;
         }
-        if allowed_parts == 0 {
+        if !self.cleaning.may_copy() {
             let has_time =
                 (wanted_parts > 0 || cost <= MAX_QUICK_COST) && !self.tree.backend.is_awaited();
             return has_time && (is_due || progress.bookmark.window_start.is_some());
@@ -264,18 +290,24 @@ impl Cleaner<'_> {
         let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
         let parts = blocks.div_ceil(self.tree.part_blocks());
         let gain = (census.data_victims.len() as u64).saturating_sub(parts);
-        let room = self.copy_parts();
+        let room = self.copy_parts() + self.ahead_parts();
         let has_enough = gain > 0 && room > 0 && (gain >= wanted_parts || parts >= room);
         is_due || !has_enough
     }
 
-    async fn survey(&self, census: &mut Census, progress: &mut Progress, cleaned: &mut Cleaned) {
+    async fn survey(
+        &self,
+        census: &mut Census,
+        progress: &mut Progress,
+        ahead: Option<&Ahead>,
+        cleaned: &mut Cleaned,
+    ) {
         // A volume that needs space must get there even if others keep evicting its census.
         let was_evicted = progress.bookmark.is_surveying && census.survey.is_none();
         // A close has only one commit, after which the sharers' new blocks are refused if it has gained nothing.
         let is_last_chance =
             self.volume.log.is_fenced && self.cleaning.recount && census.data_victims.is_empty();
-        let steps = if was_evicted && self.cleaning.allowed_parts > 0 || is_last_chance {
+        let steps = if was_evicted && self.cleaning.may_copy() || is_last_chance {
             u64::MAX
         } else {
             self.limits.steps
@@ -299,7 +331,7 @@ impl Cleaner<'_> {
             None => return,
         };
 
-        let may_copy = self.cleaning.allowed_parts > 0;
+        let may_copy = self.cleaning.may_copy();
         let lost = progress
             .failures
             .iter()
@@ -307,6 +339,7 @@ impl Cleaner<'_> {
         let lost: Vec<_> = lost.map(|(&segment, _)| segment).collect();
         let goal = Goal {
             lost: &lost,
+            moving: ahead.map(|it| &it.victims),
             // Twice as many victims as are needed leave a choice of neighbours.
             parts: (self.cleaning.wanted_parts).saturating_mul(2 * u64::from(may_copy)),
             blocks: self.census_cost().saturating_mul(2),
@@ -340,117 +373,6 @@ impl Cleaner<'_> {
         let most = allowed.min(MAX_COPIED_BLOCKS / part_blocks);
         (1..=most).rev().find(fits).unwrap_or(0)
     }
-
-    /// Copies the blocks of the first victims until the wanted parts are gained. The last new part
-    /// is filled from one more victim, so one free part is enough for progress.
-    async fn evacuate(
-        &self,
-        queue: &mut VecDeque<Victim>,
-        wanted: u64,
-        max_blocks: u64,
-        cleaned: &mut Cleaned,
-    ) {
-        let part_blocks = self.tree.part_blocks();
-
-        let (mut victims, mut blocks, mut room) = (Vec::new(), 0u64, max_blocks);
-        while blocks < room && victims.len() < MAX_DATA_VICTIMS {
-            if (victims.len() as u64).saturating_sub(blocks.div_ceil(part_blocks)) >= wanted {
-                room = blocks.next_multiple_of(part_blocks);
-            }
-            let Some(victim) = queue.pop_front_if(|_| blocks < room) else {
-                break;
-            };
-            blocks += victim.blocks();
-            victims.push(victim);
-        }
-
-        let live = self.live_extents(&victims).await;
-        let (mut extents, mut emptied) = (Vec::new(), Vec::new());
-        for (victim, live) in victims.into_iter().zip(live) {
-            if live.iter().map(Extent::len).sum::<u64>() <= room {
-                emptied.push(victim);
-            } else {
-                // It keeps all its runs, since their copying may yet fail.
-                queue.push_front(victim);
-            }
-            for extent in live {
-                if room > 0 {
-                    let piece = extent.within(extent.start..extent.start + room);
-                    room -= piece.len();
-                    extents.push(piece);
-                }
-            }
-        }
-
-        let extents = neighbours_together(extents, part_blocks);
-        let width = || if self.is_gentle.get() { GENTLE } else { HASTY };
-        let mut copies = copy(
-            self.tree,
-            self.mark,
-            self.volume.shares.len(),
-            width,
-            &extents,
-        )
-        .await;
-        emptied.retain(|victim| copies.unread.binary_search(&victim.segment).is_err());
-        emptied.into_iter().for_each(|v| cleaned.drop_victim(v));
-        copies.extents.sort_unstable_by_key(|extent| extent.start);
-        (cleaned.extents, cleaned.segments) = (copies.extents, copies.segments);
-        cleaned.unread = copies.unread;
-    }
-
-    /// For each victim, the extents that still point into it and that this commit does not change.
-    async fn live_extents(&self, victims: &[Victim]) -> Vec<Vec<Extent>> {
-        let mut runs = Vec::new();
-        for (index, victim) in victims.iter().enumerate() {
-            for run in victim.runs.iter() {
-                let first = self.changes.partition_point(|e| e.end <= run.start);
-                let count = self.changes[first..].partition_point(|e| e.start < run.end);
-                let unchanged = gaps(&self.changes[first..][..count], run);
-                runs.extend(unchanged.into_iter().map(|run| (run, index)));
-            }
-        }
-        runs.sort_unstable_by_key(|(run, _)| run.start);
-        let (ranges, owners): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
-
-        let mut live = vec![Vec::new(); victims.len()];
-        let mut walk = Walk::new(self.tree, &ranges, Priority::Background);
-        let mut next = 0;
-        while !walk.is_finished() {
-            walk.advance(|sight| {
-                let Sight::Extent(extent) = sight else { return };
-                let owner: usize = owners[next];
-                next += usize::from(extent.end == ranges[next].end);
-                if (extent.source()).is_some_and(|(segment, _)| segment == victims[owner].segment) {
-                    live[owner].push(extent);
-                }
-            })
-            .await;
-            walk.pause().await;
-        }
-        live
-    }
-}
-
-/// Reorders victims that come emptiest first, so that a copy of `max_blocks` takes those whose addresses
-/// are nearest to the emptiest one's. Its new parts then hold neighbours, which large reads fetch together
-/// and large writes free together.
-///
-/// Only victims so empty that any choice of them gains two parts are moved up, so a volume that is short
-/// of garbage is cleaned greedily.
-fn prefer_neighbours(victims: &mut [Victim], max_blocks: u64, part_blocks: u64) {
-    let (parts, mut blocks) = (max_blocks / part_blocks, 0);
-    let choice = victims.iter().take_while(|victim| {
-        let live = u64::from(victim.counted_blocks);
-        blocks += live;
-        blocks <= CHOICE_FACTOR * max_blocks && live * (parts + 2) <= max_blocks
-    });
-    let count = choice.count();
-
-    let address = |victim: &Victim| victim.runs.median().expect("a victim has data");
-    if let Some(centre) = victims.first().map(address) {
-        victims[..count].sort_by_cached_key(|victim| address(victim).abs_diff(centre));
-    }
 }
 
 impl Cleaned {
@@ -459,34 +381,18 @@ impl Cleaned {
         *dropped = dropped.union(parts);
     }
 
+    fn take(&mut self, Moved { copies, emptied }: Moved) {
+        let taken = copies.segments.iter().map(|it| it.line.shape.parts());
+        let gain = emptied.len().saturating_sub(taken.sum()) as u64;
+        self.wanted_parts = self.wanted_parts.saturating_sub(gain);
+        emptied.into_iter().for_each(|it| self.drop_victim(it));
+        (self.extents, self.segments, self.unread) =
+            (copies.extents, copies.segments, copies.unread);
+    }
+
     /// Drops a victim whose blocks have all been copied.
     fn drop_victim(&mut self, victim: Victim) {
         self.drop_parts(victim.segment, Parts::from_iter([victim.part]));
         self.pages.extend(victim.pages);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_neighbour_goes_before_an_emptier_victim_only_if_the_cleaning_still_gains() {
-        let order_with_room = |parts: u64| {
-            let victims = [(5000, 40), (100, 41), (5200, 42), (5100, 63)];
-            let mut victims = victims.map(|(start, blocks)| {
-                let mut victim = Victim {
-                    counted_blocks: blocks as u32,
-                    ..Victim::default()
-                };
-                victim.runs.push(start..start + blocks);
-                victim
-            });
-            prefer_neighbours(&mut victims, parts * 64, 64);
-            victims.map(|victim| victim.runs.median().unwrap())
-        };
-
-        assert_eq!(order_with_room(16), [5000, 5200, 100, 5100]);
-        assert_eq!(order_with_room(2), [5000, 100, 5200, 5100]);
     }
 }

@@ -1,11 +1,15 @@
 //! Copies live blocks into new segments.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use stonework_map::{Certified, Cipher, Grain, MAX_SEGMENT_BLOCKS, Mark, SegmentId, VolumeId};
+use rustc_hash::FxHashMap;
+use stonework_map::{
+    Certified, Cipher, Grain, Line, MAX_SEGMENT_BLOCKS, Mark, SegmentId, VolumeId,
+};
 use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
@@ -17,24 +21,48 @@ use crate::tree::Tree;
 const BATCH_BLOCKS: u64 = MAX_SEGMENT_BLOCKS as u64;
 
 /// How much of a copy is in flight at once.
-#[derive(Clone, Copy)]
-pub(crate) struct Width {
-    batches: usize,
-    /// The segments that each batch reads.
-    reads: usize,
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// The guests' requests share the disks with the copy, and the thread that checks what it has read.
+    Gentle,
+    /// Some batches are read while others are written, and requests that leave together share their system calls.
+    #[default]
+    Hasty,
+    /// No further batch is read, since the guest waits for the commit.
+    Stopped,
 }
 
-/// One batch is read while the last is written, and requests that leave together share their system calls.
-pub(crate) const HASTY: Width = Width {
-    batches: 2,
-    reads: 64,
-};
+impl Haste {
+    fn batches(self) -> usize {
+        if self == Self::Gentle { 1 } else { 2 }
+    }
 
-/// The guests' requests share the disks with the copy, and the thread that checks what it has read.
-pub(crate) const GENTLE: Width = Width {
-    batches: 1,
-    reads: 4,
-};
+    /// The segments that each batch reads at once.
+    fn reads(self) -> usize {
+        if self == Self::Gentle { 4 } else { 64 }
+    }
+
+    pub fn is_cut_short(self, tree: &Tree) -> bool {
+        self == Self::Stopped || tree.backend.is_awaited()
+    }
+}
+
+/// Extents of data to copy, each of which lies in a live part, and the lines of their segments.
+pub(crate) struct Originals {
+    extents: Vec<Extent>,
+    lines: FxHashMap<SegmentId, Line>,
+}
+
+impl Originals {
+    pub async fn of(tree: &Tree, extents: Vec<Extent>) -> Self {
+        let lines = tree.lines(extents.iter().map(|it| source(it).0)).await;
+        Self { extents, lines }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.extents.iter().map(Extent::len).sum()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Copies {
@@ -59,24 +87,24 @@ pub(crate) fn neighbours_together(mut extents: Vec<Extent>, part_blocks: u64) ->
     parts.concat()
 }
 
-/// Copies extents of data, each of which lies in a live part. Only the last new part is padded.
+/// Only the last new part is padded.
 pub(crate) async fn copy(
     tree: &Tree,
     mark: Mark,
-    groups: usize,
-    width: impl Fn() -> Width,
-    extents: &[Extent],
+    haste: &Cell<Haste>,
+    originals: &Originals,
 ) -> Copies {
     let part_blocks = tree.part_blocks();
-    let segment_blocks = || tree.max_segment_blocks(groups) as u64;
-
-    let batches = cut(extents, || BATCH_BLOCKS / part_blocks * part_blocks);
-    let mut batches = batches.map(|batch| copy_batch(tree, mark, segment_blocks, width(), batch));
+    let batches = cut(&originals.extents, || {
+        BATCH_BLOCKS / part_blocks * part_blocks
+    });
+    let mut batches =
+        batches.map(|batch| copy_batch(tree, mark, haste.get(), &originals.lines, batch));
     let mut running = FuturesUnordered::new();
 
     let mut all = Copies::default();
     loop {
-        let room = width().batches.saturating_sub(running.len());
+        let room = haste.get().batches().saturating_sub(running.len());
         running.extend(batches.by_ref().take(room));
         let Some(copies) = running.next().await else {
             break;
@@ -92,8 +120,8 @@ pub(crate) async fn copy(
 async fn copy_batch(
     tree: &Tree,
     mark: Mark,
-    segment_blocks: impl Fn() -> u64,
-    width: Width,
+    haste: Haste,
+    lines: &FxHashMap<SegmentId, Line>,
     mut batch: Vec<Extent>,
 ) -> Copies {
     let mut wanted = BTreeMap::<_, Vec<u16>>::new();
@@ -101,15 +129,16 @@ async fn copy_batch(
         let blocks = blocks.map(|block| block as u16);
         wanted.entry(segment).or_default().extend(blocks);
     }
-    if tree.backend.is_awaited() {
+    if haste.is_cut_short(tree) {
         return Copies {
             unread: wanted.into_keys().collect(),
             ..Copies::default()
         };
     }
-    let reads = stream::iter(wanted)
-        .map(|(segment, blocks)| async move { (segment, read(tree, segment, blocks).await) });
-    let read: BTreeMap<_, _> = reads.buffer_unordered(width.reads).collect().await;
+    let reads = stream::iter(wanted).map(|(segment, blocks)| async move {
+        (segment, read(tree, lines.get(&segment), blocks).await)
+    });
+    let read: BTreeMap<_, _> = reads.buffer_unordered(haste.reads()).collect().await;
 
     let mut copies = Copies::default();
     let unread = read.iter().filter(|(_, blocks)| blocks.is_none());
@@ -117,7 +146,7 @@ async fn copy_batch(
     batch.retain(|extent| read[&source(extent).0].is_some());
     batch.sort_unstable_by_key(|extent| extent.start);
 
-    for extents in cut(&batch, segment_blocks) {
+    for extents in cut(&batch, || tree.max_segment_blocks() as u64) {
         let data = extents.iter().flat_map(|extent| {
             let (segment, blocks) = source(extent);
             let (owner, read) = read[&segment].as_ref().expect("it was read");
@@ -163,14 +192,14 @@ fn under_own_key(
 /// The blocks, and the volume whose segment has them. Only the line says that, and the pointer does not.
 async fn read(
     tree: &Tree,
-    segment: SegmentId,
+    line: Option<&Line>,
     mut blocks: Vec<u16>,
 ) -> Option<(VolumeId, BTreeMap<u16, Bytes>)> {
     // A liar may have pointed at a block twice.
     blocks.sort_unstable();
     blocks.dedup();
-    let line = tree.line(segment).await?;
-    let data = tree.backend.read(&line, &blocks, Priority::Background);
+    let line = line?;
+    let data = tree.backend.read(line, &blocks, Priority::Background);
     let data = data.await.ok()?;
     Some((line.segment.volume, blocks.into_iter().zip(data).collect()))
 }

@@ -5,11 +5,11 @@
 
 use std::rc::Rc;
 
-use stonework_map::{Ancestry, Mark, Volume};
+use stonework_map::{Ancestry, Mark};
 use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
-use crate::copy::{Copies, HASTY, copy};
+use crate::copy::{Copies, Haste, Originals, copy};
 use crate::extent::{Extent, gaps};
 use crate::tree::Tree;
 use crate::walk::{Place, Sight, Walk};
@@ -30,7 +30,6 @@ pub(crate) struct Batch {
 /// Copies the next inherited blocks that the commit's `changes` leave, and at most `max_blocks`.
 pub(crate) async fn copy_batch(
     tree: &Rc<Tree>,
-    volume: &Volume,
     mark: Mark,
     changes: &[Extent],
     max_blocks: u64,
@@ -67,8 +66,8 @@ pub(crate) async fn copy_batch(
     }
     mutant!(flattens_no_pages => batch.pages.clear());
 
-    let extents = valid_pieces(tree, &extents).await;
-    batch.copies = copy(tree, mark, volume.shares.len(), || HASTY, &extents).await;
+    let originals = Originals::of(tree, valid_pieces(tree, &extents).await).await;
+    batch.copies = copy(tree, mark, &Haste::Hasty.into(), &originals).await;
     (batch.copies.extents).sort_unstable_by_key(|extent| extent.start);
     if batch.copies.unread.is_empty() || mutant!(flattens_past_unread) {
         let walked = (!walk.is_finished()).then(|| walk.position());

@@ -17,9 +17,11 @@ use stonework_wire::Priority;
 
 use crate::backend::{Backend, Servers};
 use crate::cleaner::{Cleaner, Limits, Progress};
+use crate::copy::Haste;
 use crate::difference::{Comparison, Difference};
 use crate::extent::{Extent, Value, overlay};
 use crate::flatten::copy_batch;
+use crate::lot::Ahead;
 use crate::page::Pointer;
 use crate::root::{Hints, Root, SincePin};
 use crate::tree::{Tree, is_live};
@@ -46,8 +48,8 @@ struct State {
     tree: RefCell<Rc<Tree>>,
     pending: RefCell<Option<Pending>>,
     progress: Cell<Progress>,
-    /// Whether the commit that is being prepared still has time to copy gently.
-    is_gentle: Cell<bool>,
+    haste: Rc<Cell<Haste>>,
+    ahead: Cell<Option<Ahead>>,
     /// With the snapshot of the last difference. Differences take turns, which bounds their memory.
     comparison: Mutex<Option<(PinId, Comparison)>>,
 }
@@ -98,7 +100,8 @@ impl Index {
             tree: Rc::new(tree).into(),
             pending: Default::default(),
             progress: Default::default(),
-            is_gentle: Cell::default(),
+            haste: Rc::default(),
+            ahead: Cell::default(),
             comparison: Default::default(),
         }))
     }
@@ -205,14 +208,27 @@ impl Index {
     pub async fn prepare(&self, mark: Mark, mut changes: Changes, cleaning: Cleaning) -> Prepared {
         let (tree, volume) = (self.tree(), self.0.session.volume());
         assert!(mark > tree.view().mark && !tree.is_pinned());
-        self.0.is_gentle.set(cleaning.is_gentle);
+        let ahead = self
+            .0
+            .ahead
+            .take()
+            .filter(|it| it.after == tree.view().mark);
+        self.0.haste.set(match cleaning {
+            Cleaning {
+                wanted_parts: 0, ..
+            } if ahead.is_some() => Haste::Stopped,
+            Cleaning {
+                is_gentle: true, ..
+            } => Haste::Gentle,
+            _ => Haste::Hasty,
+        });
         let stamped = std::mem::take(&mut changes.stamps);
         let (copied_blocks, renewed_blocks) = match volume.is_flattening() {
             true => (changes.copied_blocks, 0),
             false => (0, changes.copied_blocks),
         };
         let (mut extents, mut adds) = take_in(changes, &volume);
-        let batch = copy_batch(&tree, &volume, mark, &extents, copied_blocks).await;
+        let batch = copy_batch(&tree, mark, &extents, copied_blocks).await;
         if !batch.copies.extents.is_empty() {
             extents = overlay(batch.copies.extents, &extents);
             adds.extend(batch.copies.segments);
@@ -231,11 +247,11 @@ impl Index {
             changes: &extents,
             churn_blocks: root.churn_blocks,
             cleaning,
-            is_gentle: &self.0.is_gentle,
+            haste: &self.0.haste,
             renewed_blocks,
             limits: self.0.limits,
         };
-        let mut cleaned = cleaner.run(&mut census, &mut progress).await;
+        let mut cleaned = cleaner.run(&mut census, &mut progress, ahead).await;
         cleaned.pages.extend(batch.pages);
         cleaned.pages.sort_unstable();
         if cleaned.has_begun_census {
@@ -243,6 +259,9 @@ impl Index {
         }
 
         let mut extents = overlay(cleaned.extents.iter().copied(), &extents);
+        let ahead = cleaner.go_ahead(&mut census, &cleaned, &extents).await;
+        let ahead_parts = (ahead.as_ref()).map(|it| it.blocks.div_ceil(tree.part_blocks()));
+        self.0.ahead.set(ahead);
         extents.extend(stamped.into_iter().map(stamps::extent));
         let (mut replaced, mut index_parts) = (Vec::new(), 0);
         if !extents.is_empty() || !cleaned.pages.is_empty() {
@@ -262,8 +281,9 @@ impl Index {
             since.changed_blocks *= u64::from(!cleaned.has_ended_renewal);
         }
 
-        let taken_parts = index_parts + parts_of(&cleaned.segments);
-        adds.extend(cleaned.segments);
+        let copies = named_parts(cleaned.segments, &cleaned.extents);
+        let taken_parts = index_parts + parts_of(&copies);
+        adds.extend(copies);
         let live_blocks =
             (root.live_blocks).min((tree.parts() + parts_of(&adds)) * tree.part_blocks());
         let mut lines: Vec<_> = adds.iter().map(|added| added.line).collect();
@@ -291,13 +311,16 @@ impl Index {
             unpinned_blocks: (root.since_pin)
                 .map_or(live_blocks, |it| it.live_blocks.min(live_blocks)),
             flattened_blocks: batch.end,
+            ahead_parts,
             copied_blocks: cleaned.extents.iter().map(Extent::len).sum(),
         }
     }
 
     /// A gentle cleaning that is being prepared copies the rest of its blocks at full speed.
     pub fn hurry(&self) {
-        self.0.is_gentle.set(false);
+        if self.0.haste.get() == Haste::Gentle {
+            self.0.haste.set(Haste::Hasty);
+        }
     }
 
     /// The tree of the session's commit.
@@ -407,12 +430,6 @@ fn push_run(runs: &mut Vec<(u64, Found)>, blocks: u64, found: Found) {
 
 /// The changes as extents, and the segments that those name, with only the named parts live.
 fn take_in(changes: Changes, volume: &Volume) -> (Vec<Extent>, Vec<Certified>) {
-    let mut segments = BTreeMap::new();
-    for mut certified in changes.segments {
-        certified.line.live = Parts::default();
-        segments.insert(certified.line.segment, certified);
-    }
-
     let mut extents: Vec<Extent> = Vec::with_capacity(changes.runs.len());
     for (blocks, target) in changes.runs {
         assert!(extents.last().is_none_or(|last| last.end <= blocks.start));
@@ -425,19 +442,30 @@ fn take_in(changes: Changes, volume: &Volume) -> (Vec<Extent>, Vec<Certified>) {
                 commit: volume.view.commit + 1,
             },
         };
-        let extent = Extent::new(blocks, value);
+        extents.push(Extent::new(blocks, value));
+    }
+    let named = named_parts(changes.segments, &extents);
+    (extents, named)
+}
+
+/// Those of the new segments that the extents name, with only the named parts live.
+fn named_parts(new: Vec<Certified>, extents: &[Extent]) -> Vec<Certified> {
+    let mut segments = BTreeMap::new();
+    for mut certified in new {
+        certified.line.live = Parts::default();
+        segments.insert(certified.line.segment, certified);
+    }
+    for extent in extents {
         if let Some((segment, blocks)) = extent.source() {
             let certified = segments.get_mut(&segment);
-            let line = &mut certified.expect("the changes have every segment").line;
+            let line = &mut certified.expect("every named segment is new").line;
             assert!(blocks.end <= line.shape.blocks());
             let parts = extent.by_part(line.shape).map(|(part, _)| part);
             line.live = line.live.union(parts.collect());
         }
-        extents.push(extent);
     }
-
     let named = segments.into_values().filter(|s| !s.line.live.is_empty());
-    (extents, named.collect())
+    named.collect()
 }
 
 /// Nothing is looked up for the hints. Each changed block may be new, and may have replaced an old one.

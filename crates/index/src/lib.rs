@@ -15,7 +15,7 @@
 //! the clone inherits, and their blocks take none of its space.
 //!
 //! The cleaner trusts no count. A **census** walks the index to find the dead parts and the emptiest
-//! ones, and later commits copy the live blocks out of those.
+//! ones, and later commits copy the live blocks out of those, a **lot** of them at a time.
 //!
 //! Copying out of a pinned part takes space, and gains none while the pin stays. But where snapshots take
 //! turns, every old part is pinned at all times, and would stay for the sake of its last live block. So
@@ -36,6 +36,7 @@ pub mod fuzzing;
 mod index;
 #[cfg(feature = "lies")]
 pub mod lies;
+mod lot;
 mod page;
 mod root;
 mod runs;
@@ -102,11 +103,20 @@ pub struct Cleaning {
     pub wanted_parts: u64,
     /// The cleaner's copies, and what they add to the index, may take at most this many parts.
     pub allowed_parts: u64,
+    /// If that gains too little, the commit begins copies of at most so many parts for the next commit, which
+    /// then makes none of its own. Their segments have the mark after this commit's.
+    pub ahead_parts: u64,
     /// Whether to take a census even if the last one is still good: for an exact [`Usage`], or to find
     /// dead parts when there is no room to copy.
     pub recount: bool,
     /// Whether there is time to copy a little at once, so that guests' requests wait behind less.
     pub is_gentle: bool,
+}
+
+impl Cleaning {
+    fn may_copy(&self) -> bool {
+        self.allowed_parts > 0 || self.ahead_parts > 0
+    }
 }
 
 /// A commit whose index is stored.
@@ -125,6 +135,8 @@ pub struct Prepared {
     pub flattened_blocks: u64,
     /// The live blocks that the cleaner has moved.
     pub copied_blocks: u64,
+    /// If it has begun copies for the next commit, the most parts that they take.
+    pub ahead_parts: Option<u64>,
 }
 
 /// What the last commit holds. A liar can falsify it for its own volume, so only space depends on it.

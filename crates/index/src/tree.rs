@@ -132,7 +132,8 @@ impl Tree {
 
     /// The blocks that a new segment may have now. It must fit one group, and the group with the most
     /// room has at least the mean.
-    pub fn max_segment_blocks(&self, groups: usize) -> usize {
+    pub fn max_segment_blocks(&self) -> usize {
+        let groups = self.backend.groups();
         let parts = (self.backend.free_parts() / groups as u64).max(1);
         (parts.saturating_mul(self.part_blocks())).min(MAX_SEGMENT_BLOCKS as u64) as usize
     }

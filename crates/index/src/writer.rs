@@ -356,7 +356,7 @@ impl<'a> Writer<'a> {
 
     async fn append(&mut self, node: &Node) -> Draft {
         let mut bytes = self.encode(node);
-        let max_blocks = self.tree.max_segment_blocks(self.volume.shares.len());
+        let max_blocks = self.tree.max_segment_blocks();
         if self.buffer.len() + bytes.len() > max_blocks * BLOCK_BYTES {
             self.store().await;
             bytes = self.encode(node);

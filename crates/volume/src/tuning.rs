@@ -28,6 +28,8 @@ pub struct Tuning {
     pub commit_when_idle: Duration,
     /// The most blocks that one commit's cleaner copies.
     pub cleaning_blocks: u64,
+    /// The cleaner copies ahead of its commits only if each of those then takes in this many blocks.
+    pub min_lot_blocks: u64,
     /// The holder asks for room for at least this many more blocks than it has.
     pub growth_blocks: u64,
     /// The pause before a petition or a read is repeated. It doubles up to `patience`.
@@ -54,6 +56,7 @@ impl Tuning {
             commit_after: Duration::from_secs(3),
             commit_when_idle: Duration::from_secs(3),
             cleaning_blocks: 1024,
+            min_lot_blocks: 1,
             growth_blocks: 16,
             retry: Duration::from_millis(20),
             patience: Duration::from_millis(500),
@@ -82,6 +85,7 @@ impl Default for Tuning {
             commit_after: Duration::from_secs(60),
             commit_when_idle: Duration::from_secs(1),
             cleaning_blocks: 1 << 18,
+            min_lot_blocks: 2048,
             growth_blocks: 4096,
             retry: Duration::from_millis(10),
             patience: Duration::from_secs(1),

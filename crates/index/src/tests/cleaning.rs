@@ -15,6 +15,7 @@ const THOROUGH: Cleaning = Cleaning {
     wanted_parts: u64::MAX,
     allowed_parts: 64,
     recount: false,
+    ahead_parts: 0,
     is_gentle: false,
 };
 
@@ -25,14 +26,14 @@ fn filled(setup: Setup, seed: u64) -> Rig {
 }
 
 /// A volume whose first parts are half dead.
-fn aged(setup: Setup) -> Rig {
+pub fn aged(setup: Setup) -> Rig {
     let mut rig = filled(setup, 1);
     let edits = rig.scattered(setup.blocks / 2, 0..setup.blocks);
     rig.commit(&edits, Cleaning::default());
     rig
 }
 
-fn is_compact(rig: &Rig) -> bool {
+pub fn is_compact(rig: &Rig) -> bool {
     let data_parts = (rig.model.len() as u64).div_ceil(rig.part_blocks());
     rig.servers.used_parts() <= data_parts + data_parts / 50 + 4
 }
@@ -111,6 +112,7 @@ fn one_census_serves_several_commits() {
         wanted_parts: 1,
         allowed_parts: 2,
         recount: false,
+        ahead_parts: 0,
         is_gentle: false,
     };
     let reads_of_a_commit = |rig: &mut Rig| {
@@ -270,6 +272,7 @@ fn a_victim_whose_first_blocks_could_not_be_read_is_not_dropped_without_them() {
         wanted_parts: 1,
         allowed_parts: 1,
         recount: false,
+        ahead_parts: 0,
         is_gentle: false,
     };
     for round in 0..10 {
@@ -300,6 +303,7 @@ fn overwrite(rig: &mut Rig, count: u64) {
             wanted_parts: needed - free,
             allowed_parts,
             recount: allowed_parts == 0,
+            ahead_parts: 0,
             is_gentle: false,
         };
         let has_more = rig.commit(&[], cleaning);
@@ -366,6 +370,7 @@ pub fn write_amplification(blocks: u64, quota_parts: u64, batch_parts: u64) -> (
             wanted_parts: working.saturating_sub(free),
             allowed_parts: free - rig.index.commit_parts(batch as usize),
             recount: false,
+            ahead_parts: 0,
             is_gentle: false,
         };
         let edits = rig.scattered(batch, 0..blocks);

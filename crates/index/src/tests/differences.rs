@@ -116,6 +116,7 @@ fn what_the_cleaner_has_moved_is_no_difference() {
         wanted_parts: 1000,
         allowed_parts: 40,
         recount: true,
+        ahead_parts: 0,
         is_gentle: false,
     });
     let new = Frozen::of(&rig);

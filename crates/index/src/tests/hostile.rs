@@ -17,6 +17,7 @@ const THOROUGH: Cleaning = Cleaning {
     wanted_parts: u64::MAX,
     allowed_parts: 64,
     recount: true,
+    ahead_parts: 0,
     is_gentle: false,
 };
 

@@ -103,6 +103,10 @@ impl Backend for Servers {
         ready(stored).boxed_local()
     }
 
+    fn groups(&self) -> usize {
+        self.groups as usize
+    }
+
     fn free_parts(&self) -> u64 {
         1 << 40
     }

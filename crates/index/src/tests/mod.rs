@@ -1,5 +1,6 @@
 //! Tests against a plain model, over servers that are only a map.
 
+mod ahead;
 mod cleaning;
 mod differences;
 mod format;

@@ -83,6 +83,8 @@ pub struct Rig {
     /// The commit at which each block was last written.
     written_at: BTreeMap<u64, u64>,
     pub volume: Volume,
+    /// What the last prepared commit has begun to copy for the next.
+    pub ahead_parts: u64,
     mark: Mark,
     limits: Limits,
     session: Session,
@@ -114,6 +116,7 @@ impl Rig {
             cache,
             model: BTreeMap::new(),
             written_at: BTreeMap::new(),
+            ahead_parts: 0,
             mark: volume.mark,
             volume,
             limits,
@@ -240,10 +243,7 @@ impl Rig {
 
         let (mark, mut rest) = (self.next_mark(), &written[..]);
         while !rest.is_empty() {
-            let room = self
-                .index
-                .tree()
-                .max_segment_blocks(self.volume.shares.len());
+            let room = self.index.tree().max_segment_blocks();
             let blocks = rest.split_off(..room.min(rest.len())).unwrap();
             let data: Vec<_> = blocks.iter().map(|_| self.random_block()).collect();
             for (&block, bytes) in blocks.iter().zip(&data) {
@@ -266,7 +266,9 @@ impl Rig {
 
     /// Prepares a commit, and checks the bound on its parts.
     pub fn prepare(&mut self, changes: Changes, cleaning: Cleaning) -> (Mark, Prepared) {
-        let bound = self.index.commit_parts(changes.runs.len()) + cleaning.allowed_parts;
+        let runs = changes.runs.len() + (self.ahead_parts * self.part_blocks()) as usize;
+        let copies = self.ahead_parts.max(cleaning.allowed_parts) + cleaning.ahead_parts;
+        let bound = self.index.commit_parts(runs) + copies;
         let (mark, index, before) = (
             self.next_mark(),
             self.index.clone(),
@@ -275,6 +277,8 @@ impl Rig {
         let prepared = self.run(async move { index.prepare(mark, changes, cleaning).await });
         let taken = self.servers.used_parts() - before;
         assert!(taken <= bound, "{taken} parts, and {bound} were promised");
+        self.ahead_parts = prepared.ahead_parts.unwrap_or(0);
+        assert!(self.ahead_parts <= cleaning.ahead_parts);
         (mark, prepared)
     }
 
@@ -305,7 +309,7 @@ impl Rig {
             commit: self.volume.view.commit + 1,
             mark,
             root,
-            catalogs: self.servers.commit(&self.volume.view, changes),
+            catalogs: self.servers.commit(&self.volume.view, mark, changes),
             size_bytes: self.volume.size_bytes,
             stamped_since: Default::default(),
         };
@@ -495,6 +499,7 @@ pub fn random_cleaning(rng: &mut ChaCha8Rng) -> Cleaning {
         wanted_parts: [0, 1, 5, 1000][rng.random_range(0..4)],
         allowed_parts: [0, 1, 3, 40][rng.random_range(0..4)],
         recount: rng.random_ratio(1, 8),
+        ahead_parts: [0, 0, 2, 40][rng.random_range(0..4)],
         is_gentle: false,
     }
 }

@@ -39,7 +39,8 @@ pub struct Servers {
     segments: RefCell<BTreeMap<SegmentId, (Vec<Bytes>, Parts)>>,
     /// Each group's catalog, with its name.
     catalogs: RefCell<BTreeMap<GroupId, (Digest, Catalog)>>,
-    last_counter: Cell<(Mark, u32)>,
+    /// The next counter of each mark.
+    counters: RefCell<BTreeMap<Mark, u32>>,
     pub counts: Cell<Counts>,
     /// One in so many reads fails.
     pub failing_one_in: Cell<Option<u64>>,
@@ -59,7 +60,7 @@ impl Servers {
             used: vec![0; groups].into(),
             segments: Default::default(),
             catalogs: Default::default(),
-            last_counter: Default::default(),
+            counters: Default::default(),
             counts: Default::default(),
             failing_one_in: Default::default(),
             lost: Default::default(),
@@ -82,12 +83,11 @@ impl Servers {
     pub fn next_id(&self, mark: Mark) -> SegmentId {
         let used = self.used.borrow();
         let group = (0..used.len()).min_by_key(|&group| used[group]).unwrap();
-        let (last_mark, counter) = self.last_counter.get();
         SegmentId {
             volume: self.volume.get(),
             group: GroupId(group as u32),
             mark,
-            counter: if last_mark == mark { counter + 1 } else { 0 },
+            counter: self.counters.borrow().get(&mark).copied().unwrap_or(0),
         }
     }
 
@@ -100,7 +100,7 @@ impl Servers {
         let blocks: Vec<_> = blocks.collect();
         let shape = Shape::new(self.code, MAX_PART_ROWS, blocks.len()).unwrap();
         let (segment, live) = (self.next_id(mark), Parts::first(shape.parts()));
-        self.last_counter.set((mark, segment.counter));
+        self.counters.borrow_mut().insert(mark, segment.counter + 1);
 
         let used = &mut self.used.borrow_mut()[segment.group.0 as usize];
         *used += live.len() as u64;
@@ -122,8 +122,13 @@ impl Servers {
         }
     }
 
-    /// Applies a commit's changes, frees all that is then in no catalog, and returns the catalogs.
-    pub fn commit(&self, after: &View, changes: &[CatalogChange]) -> Vec<(GroupId, CatalogRoot)> {
+    /// Applies a commit's changes, frees all up to its mark that is then in no catalog, and returns the catalogs.
+    pub fn commit(
+        &self,
+        after: &View,
+        mark: Mark,
+        changes: &[CatalogChange],
+    ) -> Vec<(GroupId, CatalogRoot)> {
         let mut catalogs = self.catalogs.borrow_mut();
         for change in changes {
             assert_eq!(change.after, after.commit);
@@ -148,6 +153,9 @@ impl Servers {
         }
 
         self.segments.borrow_mut().retain(|segment, (_, held)| {
+            if segment.mark > mark {
+                return true;
+            }
             let catalog = catalogs.get(&segment.group);
             let line = catalog.and_then(|(_, catalog)| catalog.get(segment));
             *held = line.map_or(Parts::default(), |line| line.live);
@@ -159,8 +167,8 @@ impl Servers {
         });
         let roots: Vec<_> = roots.filter(|(_, root)| root.parts > 0).collect();
         self.used.borrow_mut().fill(0);
-        for (group, root) in &roots {
-            self.used.borrow_mut()[group.0 as usize] = root.parts;
+        for (segment, (_, held)) in &*self.segments.borrow() {
+            self.used.borrow_mut()[segment.group.0 as usize] += held.len() as u64;
         }
         roots
     }
@@ -216,6 +224,10 @@ impl Backend for Servers {
 
     fn is_awaited(&self) -> bool {
         (self.awaited_after_parts.get()).is_some_and(|parts| parts <= self.counts.get().parts_put)
+    }
+
+    fn groups(&self) -> usize {
+        self.used.borrow().len()
     }
 
     fn free_parts(&self) -> u64 {

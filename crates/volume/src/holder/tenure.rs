@@ -383,7 +383,7 @@ impl Tenure {
             committer.index.prepare(draft.mark, changes, cleaning).await
         };
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
-        self.space.borrow_mut().note_prepared(prepared.has_more);
+        self.space.borrow_mut().note_prepared(&prepared);
         shared.work.notify();
 
         let adds = prepared

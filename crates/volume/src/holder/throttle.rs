@@ -171,6 +171,9 @@ impl Throttle {
         space
             .quota
             .note_change(batch.new_blocks, matches!(next, Next::Trim { .. }));
+        if let Next::Data { blocks, .. } | Next::Write { blocks, .. } = next {
+            space.note_write(blocks);
+        }
         let writes = batch.tickets.len() as u64;
         writer.begin(next, batch);
         self.last_write = self.shared.now();

@@ -47,6 +47,7 @@ pub async fn prepare(committer: &Committer, blocks: u64, parts: u64) -> Cleaning
             wanted_parts: owed.max(own.wanted_parts),
             allowed_parts: free.min(most),
             recount: true,
+            ahead_parts: 0,
             is_gentle: false,
         },
         _ => own,
@@ -72,6 +73,7 @@ fn plan_cleaning(plan: &Plan, blocks: u64, free: u64, most: u64) -> Cleaning {
         allowed_parts: if is_short { free.min(most) } else { 0 },
         // The next log must not refuse new blocks on a count that is too high.
         recount: is_short || quota < plan.quota_for(MIN_LOG_BLOCKS) + plan.least_free_parts(),
+        ahead_parts: 0,
         is_gentle: false,
     }
 }

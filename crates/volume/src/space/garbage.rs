@@ -104,6 +104,7 @@ pub(crate) async fn clean_and_release(committer: &Committer) {
             wanted_parts,
             allowed_parts: room.min(most),
             recount: std::mem::take(&mut recount),
+            ahead_parts: 0,
             is_gentle: false,
         };
         let has_more = commit(Afterwards::Continue, cleaning, 0).await;

@@ -14,14 +14,16 @@
 //! have counted on. A change that then finds none is refused, even an overwrite or a trim. The same holds for
 //! a clone, which begins with an index and no quota.
 
+mod appetite;
 pub mod charge;
 pub mod garbage;
 pub mod pace;
 pub mod quota;
+mod shares;
 
 use std::time::Duration;
 
-use stonework_index::{Cleaning, Index, Usage};
+use stonework_index::{Cleaning, Index, Prepared, Usage};
 use stonework_map::BLOCK_BYTES;
 use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
@@ -29,18 +31,24 @@ use stonework_task::Time;
 
 use crate::Tuning;
 use crate::committing::commit::Committer;
+use crate::space::appetite::Appetite;
 use crate::space::charge::{MIN_CLEANING_PARTS, min_cleaning_parts};
 use crate::space::garbage::{cleanable_parts, live_parts};
 use crate::space::pace::Pace;
 use crate::space::quota::{Answer, Asking, Quota};
+use crate::space::shares::{Division, Shares};
 use crate::writing::writer::Load;
 
 /// With less than this share of the room that it should have, a cleaning makes haste.
-const MIN_GENTLE_LEVEL: f64 = 0.75;
+const MIN_GENTLE_LEVEL: f64 = 0.875;
 
 /// A gentle cleaning takes about twice as long as a hasty one. So it makes haste once its guest has used this
-/// much of its share, which leaves time to finish before the guest is paced.
+/// much of its share, which leaves time to finish before the guest must wait.
 const MAX_GENTLE_USE: f64 = 0.25;
+
+/// Pacing only ever delays a write. So it is for a guest that has been that fast for so many patiences, and
+/// would otherwise stand still before each commit lands.
+const OUTRUN_PATIENCES: u32 = 2;
 
 /// What a commit is to do about space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,16 +92,28 @@ struct LastCommit {
     next_due: Time,
 }
 
+/// What a commit may do about space, and the guest meanwhile.
+#[derive(Default)]
+struct Plan {
+    cleaning: Cleaning,
+    share_blocks: Option<u64>,
+    pace: Option<Pace>,
+}
+
 /// The commit in flight.
 struct Committing {
     effort: Effort,
     began: Time,
     /// The parts that were free when it began.
     free_parts: u64,
-    /// While the index is being stored: the most parts that the volume may then take, apart from what
-    /// is begun above the commit.
+    /// While anything is being stored: the most parts that the volume may then take, apart from what
+    /// the guest begins above the commit.
     ceiling_parts: Option<u64>,
+    /// Of those, the copies that it takes in, and those that it may begin for the next.
     copied_parts: u64,
+    ahead_parts: u64,
+    /// The blocks that the guest may write during a cleaning.
+    share_blocks: Option<u64>,
     pace: Option<Pace>,
     has_more: bool,
 }
@@ -106,6 +126,8 @@ pub struct Space {
     tuning: Tuning,
     part_blocks: u64,
     committing: Option<Committing>,
+    /// The most that the copies take which the last prepared commit has begun for the next.
+    ahead_parts: Option<u64>,
 
     /// A renewal that has copied nothing does not go on before this.
     renew_after: Time,
@@ -120,8 +142,9 @@ pub struct Space {
     last: LastCommit,
     /// How long the last cleaning took for each part that it was allowed.
     time_per_part: Duration,
-    /// Whether the guest took more than half of its share during the last cleaning.
-    is_guest_fast: bool,
+    appetite: Appetite,
+    /// Since when the guest has used much of its share in every cleaning.
+    fast_since: Option<Time>,
 }
 
 impl Space {
@@ -133,13 +156,15 @@ impl Space {
             tuning: *committer.manager.tuning(),
             part_blocks: part_blocks(committer.session().volume().code) as u64,
             committing: None,
+            ahead_parts: None,
             renew_after: Time::ZERO,
             index_halvings: 0,
             is_starving: false,
             is_exhausted: false,
             last: LastCommit::default(),
             time_per_part: Duration::from_micros(500),
-            is_guest_fast: false,
+            appetite: Appetite::default(),
+            fast_since: None,
         }
     }
 
@@ -175,12 +200,21 @@ impl Space {
         answer == Answer::Raised
     }
 
-    /// The free parts, less those that the commit in flight may still take.
+    /// The free parts, less those that the commit and the copies in flight may still take.
     fn free_parts(&self, load: &Load, begun_parts: u64) -> u64 {
         let free = (self.segments.free_parts()).saturating_sub(load.active.parts - begun_parts);
-        let ceiling = (self.committing.as_ref()).and_then(|commit| commit.ceiling_parts);
+        let ceiling = match &self.committing {
+            Some(commit) => commit.ceiling_parts,
+            None => self.ahead_parts.map(|ahead| self.held_parts() + ahead),
+        };
         let promised = ceiling.map_or(0, |ceiling| ceiling + load.active.parts);
         free.min(self.quota.parts().saturating_sub(promised))
+    }
+
+    /// What the last commit and the pins take.
+    fn held_parts(&self) -> u64 {
+        let volume = self.segments.session().volume();
+        volume.shares.iter().map(|it| volume.held_parts(it)).sum()
     }
 
     /// What the holder's next pack and commit take, and then a closer's.
@@ -242,25 +276,27 @@ impl Space {
         self.tuning.pack_blocks.min(parts * self.part_blocks)
     }
 
-    /// The most that one cleaning copies. Room that is kept free cannot hold garbage, which makes each
-    /// copy gain less, but a commit of few copies is mostly overhead.
-    fn copy_parts(&self) -> u64 {
+    /// A change of so many blocks has begun.
+    pub fn note_write(&mut self, blocks: u64) {
+        self.appetite.note(self.time(), blocks);
+    }
+
+    fn shares(&self) -> Shares {
         let taken = self.parts(self.quota.live_blocks(0)) + self.quota.parts_for_pins(0);
         let spare = (self.quota.parts())
             .saturating_sub(taken.saturating_add(self.quota.usage().index_parts));
-        (spare / 8)
-            .min(self.parts(self.tuning.cleaning_blocks))
-            .max(self.cleaners_parts() + 2)
-    }
-
-    /// The most that the guest writes during one cleaning.
-    fn guests_parts(&self) -> u64 {
-        self.copy_parts() * 2 / if self.is_guest_fast { 3 } else { 4 }
+        let (appetite, most) = (self.appetite.blocks(), self.tuning.cleaning_blocks);
+        Shares::new(
+            spare,
+            self.parts(appetite.min(most)),
+            self.cleaners_parts(),
+            self.parts(most),
+        )
     }
 
     /// Cleaning begins when there is less room than this: its copies, its index, and the guest's writes.
     fn target_room(&self) -> u64 {
-        self.copy_parts() + self.index.commit_parts(0) + self.guests_parts()
+        self.shares().total() + self.index.commit_parts(0)
     }
 
     /// The unpinned parts beyond so many live blocks, their index, and so many quarters of them in garbage.
@@ -314,7 +350,8 @@ impl Space {
         let may_gain = last.has_cleaned || load.active.parts > room / 8;
         let has_excess = self.excess_parts() > 0
             && (last.has_cleaned || load.active.parts >= MIN_CLEANING_PARTS / 4);
-        let is_short = room < self.target_room() && may_gain || has_excess;
+        let is_short =
+            room < self.target_room() && may_gain || has_excess || self.ahead_parts.is_some();
         let cleaning = match is_starved {
             true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
             _ => (is_starved || is_short).then_some(Time::ZERO),
@@ -370,70 +407,95 @@ impl Space {
     pub fn begin_commit(&mut self, load: &Load, effort: Effort) -> Cleaning {
         assert!(self.committing.is_none() && load.unpacked_blocks == 0);
         let changed = (load.active.written_blocks).saturating_add(load.active.trimmed_blocks);
-        let (cleaning, pace) = match effort {
-            Effort::None => Default::default(),
-            Effort::Drop | Effort::Count | Effort::Copy(_) => {
-                let cleaning = Cleaning {
+        let plan = match effort {
+            Effort::None => Plan::default(),
+            Effort::Drop | Effort::Count | Effort::Copy(_) => Plan {
+                cleaning: Cleaning {
                     wanted_parts: self.parts(changed).max(1),
-                    allowed_parts: 0,
                     recount: effort == Effort::Count,
-                    is_gentle: false,
-                };
-                (cleaning, None)
-            }
+                    ..Cleaning::default()
+                },
+                ..Plan::default()
+            },
             Effort::Clean => self.plan_cleaning(load),
             Effort::Shrink => self.plan_shrinking(load),
         };
 
-        let free_parts = self.segments.free_parts();
+        let (cleaning, free_parts) = (plan.cleaning, self.segments.free_parts());
+        let (taken, copied_parts) = match self.ahead_parts.take() {
+            Some(ahead) => (self.held_parts() + load.active.parts, ahead),
+            None => (
+                self.quota.parts().saturating_sub(free_parts),
+                cleaning.allowed_parts,
+            ),
+        };
+        let ahead_parts = self.with_pages(cleaning.ahead_parts);
         let index_parts = self.index_parts(load.active.runs);
-        let taken = self.quota.parts().saturating_sub(free_parts)
-            + self.parts_of_copies(load, effort.copied_blocks());
+        let others = self.parts_of_copies(load, effort.copied_blocks());
         self.quota.begin_commit(effort);
         self.committing = Some(Committing {
             effort,
             began: self.time(),
             free_parts,
-            ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
-            copied_parts: cleaning.allowed_parts,
-            pace,
+            ceiling_parts: Some(taken + index_parts + others + copied_parts + ahead_parts),
+            copied_parts,
+            ahead_parts,
+            share_blocks: plan.share_blocks,
+            pace: plan.pace,
             has_more: false,
         });
         cleaning
     }
 
-    /// Divides the room between the cleaner and the guest, who goes on meanwhile. The guest's share
-    /// falls with the room, until the guest takes just what the cleaner gains.
-    fn plan_cleaning(&mut self, load: &Load) -> (Cleaning, Option<Pace>) {
-        let (room, target) = (self.room(load), self.target_room());
+    /// What copies of so many parts take at most, with what they add to the index of any commit.
+    fn with_pages(&self, parts: u64) -> u64 {
+        let pages = self.index_parts(parts * self.part_blocks) - self.index_parts(0);
+        parts + pages + u64::from(parts > 0)
+    }
+
+    /// Divides the room between the cleaner and the guest, who goes on meanwhile. A cleaner with enough
+    /// for two lots copies the second while the first is being committed.
+    fn plan_cleaning(&self, load: &Load) -> Plan {
+        let (shares, in_flight) = (self.shares(), self.ahead_parts.unwrap_or(0));
+        let room = self.room(load) + in_flight;
         // The room that a closer would need for the packs comes back with their notices.
         let shared = (room + load.packing_parts).saturating_sub(self.index.commit_parts(0));
+        let Division { cleaners, level } = shares.divide(shared);
+        let cleaners = cleaners.min(room);
 
-        let level = (shared as f64 / (self.copy_parts() + self.guests_parts()) as f64).min(1.0);
-        let guests = (self.guests_parts() as f64 * level * level) as u64;
-        let least = self.cleaners_parts();
-        let allowed_parts = (shared - guests).clamp(least, self.copy_parts()).min(room);
+        let has_two_lots = cleaners / 2 >= self.parts(self.tuning.min_lot_blocks)
+            && room / 2 >= self.cleaners_parts();
+        let first = self
+            .ahead_parts
+            .unwrap_or(cleaners >> u8::from(has_two_lots));
+        let second = u64::from(has_two_lots) * cleaners.saturating_sub(first).min(cleaners / 2);
 
         // A cleaning gains more than is lacking, so that the next is not due at once.
         let for_excess = match self.excess_parts() {
             0 => 0,
             excess => excess + self.parts(self.quota.usage().unpinned_blocks) / 8,
         };
-        let for_room = (target + target / 2).saturating_sub(room);
+        let for_room = (self.target_room() + shares.cleaners / 2).saturating_sub(room);
         let cleaning = Cleaning {
             wanted_parts: for_room.max(for_excess).max(1),
-            allowed_parts,
+            allowed_parts: first,
+            ahead_parts: second.saturating_sub(self.with_pages(second) - second),
             // With no room to copy, only a census can find parts to drop.
-            recount: allowed_parts == 0,
-            is_gentle: level >= MIN_GENTLE_LEVEL && !self.is_guest_fast,
+            recount: room == 0,
+            is_gentle: level >= MIN_GENTLE_LEVEL,
         };
-        let expected = self.time_per_part.mul_f64(allowed_parts as f64);
 
         // The blocks that are not yet packed take their room twice.
-        let share = shared.saturating_sub(allowed_parts) * self.part_blocks;
+        let share = shared.saturating_sub(first + second) * self.part_blocks;
         let blocks = share - self.pack_blocks().min(share / 2);
-        let pace = Pace::new(self.time(), expected, blocks, level);
-        (cleaning, Some(pace))
+        let (now, expected) = (self.time(), self.time_per_part.mul_f64(first as f64));
+        let has_outrun = |since| now >= since + OUTRUN_PATIENCES * self.tuning.patience;
+        Plan {
+            cleaning,
+            share_blocks: Some(blocks.min(shares.guests * self.part_blocks)),
+            pace: (self.fast_since.is_some_and(has_outrun))
+                .then(|| Pace::new(now, expected, blocks, level)),
+        }
     }
 
     /// The blocks that a flattening may copy now. They count as new blocks, and must leave room for so
@@ -514,48 +576,53 @@ impl Space {
     }
 
     /// The guest goes on meanwhile, and is given half of what the copies should gain.
-    fn plan_shrinking(&self, load: &Load) -> (Cleaning, Option<Pace>) {
+    fn plan_shrinking(&self, load: &Load) -> Plan {
         let (volume, room) = (self.segments.session().volume(), self.room(load));
         let most = self.parts(self.tuning.cleaning_blocks);
         let cleaning = Cleaning {
             wanted_parts: cleanable_parts(&volume) + load.active.parts,
             allowed_parts: (room / 2).min(most).max(self.cleaners_parts().min(room)),
             recount: self.last.effort != Effort::Shrink || room == 0,
-            is_gentle: false,
+            ..Cleaning::default()
         };
         let copied_parts = cleaning.allowed_parts.min(live_parts(&volume));
         let gain = cleaning.wanted_parts.saturating_mul(copied_parts) / live_parts(&volume).max(1);
         let expected = self.time_per_part.mul_f64(copied_parts as f64);
         let blocks = gain.max(1) * self.part_blocks / 2;
-        (
+        Plan {
             cleaning,
-            Some(Pace::new(self.time(), expected, blocks, 0.0)),
-        )
+            share_blocks: None,
+            pace: Some(Pace::new(self.time(), expected, blocks, 0.0)),
+        }
     }
 
     /// Hurries the cleaning in flight, if its guest writes too fast for a gentle one.
     pub fn keep_up_with(&self, load: &Load) {
-        let is_fast = |pace: &Pace| pace.used(load.active.written_blocks) > MAX_GENTLE_USE;
-        if self.pace().is_some_and(is_fast) {
+        if self.is_guest_fast(load) == Some(true) {
             self.index.hurry();
         }
     }
 
-    fn pace(&self) -> Option<&Pace> {
-        self.committing.as_ref()?.pace.as_ref()
+    /// It is `None` unless a cleaning is in flight.
+    fn is_guest_fast(&self, load: &Load) -> Option<bool> {
+        let share_blocks = self.committing.as_ref()?.share_blocks?;
+        Some(load.active.written_blocks as f64 > MAX_GENTLE_USE * share_blocks as f64)
     }
 
     /// When the guest may write more, given what it has written during the commit in flight.
     pub fn next_write_due(&self, load: &Load) -> Time {
-        (self.pace()).map_or(Time::ZERO, |pace| pace.due(load.active.written_blocks))
+        let pace = self.committing.as_ref().and_then(|it| it.pace.as_ref());
+        pace.map_or(Time::ZERO, |pace| pace.due(load.active.written_blocks))
     }
 
-    /// The commit in flight has stored all that it will.
-    pub fn note_prepared(&mut self, has_more: bool) {
+    /// The commit in flight has stored all that it will, but for the copies that it has begun for the next.
+    pub fn note_prepared(&mut self, prepared: &Prepared) {
         let now = self.time();
+        self.ahead_parts = prepared.ahead_parts.map(|parts| self.with_pages(parts));
         let commit = self.committing.as_mut().expect("a commit is in flight");
-        commit.ceiling_parts = None;
-        commit.has_more = has_more;
+        commit.ceiling_parts = (commit.ceiling_parts.zip(self.ahead_parts))
+            .map(|(ceiling, ahead)| ceiling - commit.ahead_parts + ahead);
+        commit.has_more = prepared.has_more;
 
         // The time that the manager then takes is left out, since it may be away.
         if commit.copied_parts > 0 {
@@ -566,6 +633,9 @@ impl Space {
 
     /// The commit in flight has landed, and this is its usage.
     pub fn end_commit(&mut self, load: &Load, usage: Usage) {
+        if let Some(is_fast) = self.is_guest_fast(load) {
+            self.fast_since = is_fast.then(|| self.fast_since.unwrap_or(self.time()));
+        }
         let commit = self.committing.take().expect("a commit is in flight");
         if matches!(commit.effort, Effort::Copy(_))
             && usage.is_renewal_due
@@ -573,12 +643,10 @@ impl Space {
         {
             self.renew_after = self.time() + self.tuning.patience;
         }
-        if let Some(pace) = &commit.pace {
-            self.is_guest_fast = pace.used(load.active.written_blocks) > 0.5;
-        }
         (self.quota).end_commit(load, usage, commit.effort, commit.has_more);
 
-        let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts;
+        let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts
+            || self.ahead_parts.is_some();
         self.last = LastCommit {
             effort: commit.effort,
             has_more: commit.has_more,

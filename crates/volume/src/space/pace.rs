@@ -32,14 +32,9 @@ impl Pace {
         }
     }
 
-    /// The share of its blocks that a guest has used.
-    pub fn used(&self, written_blocks: u64) -> f64 {
-        written_blocks as f64 / self.blocks.max(1) as f64
-    }
-
     /// When a guest that has written so many blocks may write more.
     pub fn due(&self, written_blocks: u64) -> Time {
-        let used = self.used(written_blocks);
+        let used = written_blocks as f64 / self.blocks.max(1) as f64;
         let steady = (used - self.burst) / (1.0 - self.burst - KEPT);
         let late = (used - (1.0 - KEPT)) / KEPT;
         let share = steady.clamp(0.0, 1.0) + late.clamp(0.0, 1.0);
