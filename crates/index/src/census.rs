@@ -8,6 +8,7 @@
 //! The counts of a very large volume do not fit the memory. Its census covers one **window** of the
 //! catalogs at a time.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -29,6 +30,8 @@ pub(crate) struct Victim {
     pub part: u8,
     /// Its live bytes at the census, in whole blocks.
     pub counted_blocks: u32,
+    /// Its place among the census's victims, of which the best comes first.
+    pub rank: u32,
     pub is_pinned: bool,
     pub runs: Runs,
     pub pages: Vec<Place>,
@@ -49,7 +52,7 @@ impl Victim {
 pub(crate) struct Census {
     /// The parts that the index does not name.
     pub dead: Vec<(SegmentId, Parts)>,
-    /// The parts with few live blocks, the emptiest first.
+    /// The parts with few live blocks, by their rank.
     pub data_victims: VecDeque<Victim>,
     /// The parts that have only pages, and are at most half full.
     pub page_victims: Vec<Victim>,
@@ -321,7 +324,12 @@ impl Survey {
         let (part_blocks, part_bytes) = (tree.part_blocks(), tree.part_bytes());
         let (mut with_pages, mut with_data, mut gained) = (Vec::new(), Vec::new(), 0);
         let mut sparse = Vec::new();
-        for (&segment, entry) in &self.segments {
+        // Marks order the segments in time, so a part's age is measured in the parts that are younger.
+        let mut youngest_first = Vec::from_iter(&self.segments);
+        youngest_first.sort_unstable_by_key(|&(segment, _)| Reverse((segment.mark, segment)));
+        let mut age = 0;
+        for (&segment, entry) in youngest_first {
+            age += entry.live.len();
             let is_pinned = Some(segment.mark) <= goal.pinned_through;
             let may_move = !is_pinned && goal.lost.binary_search(&segment).is_err();
             let mut unnamed = Parts::default();
@@ -339,7 +347,7 @@ impl Survey {
                 } else if may_move && count & HAS_DATA == 0 && bytes <= part_bytes / 2 {
                     with_pages.push((blocks as u32, index));
                 } else if may_move && count & HAS_DATA != 0 && blocks < part_blocks {
-                    with_data.push((blocks as u32, index));
+                    with_data.push((cost(blocks, part_blocks, age), blocks as u32, index));
                 } else if is_pinned && count & HAS_DATA != 0 && blocks <= part_blocks / 2 {
                     sparse.push((blocks as u32, index));
                 }
@@ -354,7 +362,7 @@ impl Survey {
         if self.window_end.is_some() {
             let mean_blocks = self.blocks_above(goal.pinned_through) / goal.unpinned_parts.max(1);
             let mean_garbage = part_blocks.saturating_sub(mean_blocks);
-            with_data.retain(|&(blocks, _)| u64::from(blocks) + mean_garbage / 2 <= part_blocks);
+            with_data.retain(|&(_, blocks, _)| u64::from(blocks) + mean_garbage / 2 <= part_blocks);
         }
 
         with_pages.sort_unstable();
@@ -364,6 +372,8 @@ impl Survey {
             memory_bytes <= goal.memory_bytes
         });
         with_data.sort_unstable();
+        let mut with_data =
+            Vec::from_iter(with_data.into_iter().map(|(_, blocks, at)| (blocks, at)));
         let wanted = goal.parts.saturating_sub(gained);
         with_data.truncate(worth_copying(&with_data, wanted, goal, part_blocks));
 
@@ -377,6 +387,7 @@ impl Survey {
             self.parts[index as usize] = victims.len() as u32;
             victims.push(Victim {
                 counted_blocks,
+                rank: victims.len() as u32,
                 is_pinned: victims.len() >= unpinned,
                 ..Victim::default()
             });
@@ -426,7 +437,20 @@ impl Survey {
     }
 }
 
-/// How many of the ascending candidates, each a number of live blocks and an index, become victims. The
+/// Orders the parts to copy, the cheapest first, by their copies for each block that is gained.
+///
+/// What is left in an old part will probably stay, while a young one's garbage still grows if it is left alone.
+/// So the cost falls with the root of the age. But a cramped volume must gain from a few copies, so parts
+/// that are over seven eighths full come last, whatever their age.
+fn cost(live_blocks: u64, part_blocks: u64, age: usize) -> u32 {
+    let garbage = part_blocks - live_blocks;
+    if 8 * garbage < part_blocks {
+        return u32::MAX - garbage as u32;
+    }
+    (live_blocks << 24).div_ceil(garbage * ((age as u64) << 8).isqrt()) as u32
+}
+
+/// How many of the ordered candidates, each a number of live blocks and an index, become victims. The
 /// last one completes the gain of a part, so copying them is never in vain.
 fn worth_copying(candidates: &[(u32, u32)], wanted: u64, goal: Goal, part_blocks: u64) -> usize {
     let (mut blocks, mut memory_bytes) = (0, 0);

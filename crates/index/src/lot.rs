@@ -99,7 +99,7 @@ impl Lot {
     ) -> Self {
         prefer_neighbours(queue.make_contiguous(), max_blocks, tree.part_blocks());
         let lot = Self::take(tree, changes, queue, wanted, max_blocks).await;
-        (queue.make_contiguous()).sort_by_key(|victim| victim.counted_blocks);
+        (queue.make_contiguous()).sort_by_key(|victim| victim.rank);
         lot
     }
 
@@ -188,8 +188,8 @@ async fn live_extents(tree: &Rc<Tree>, changes: &[Extent], victims: &[Victim]) -
     live
 }
 
-/// Reorders victims that come emptiest first, so that a copy of `max_blocks` takes those whose addresses
-/// are nearest to the emptiest one's. Its new parts then hold neighbours, which large reads fetch together
+/// Reorders victims that come best first, so that a copy of `max_blocks` takes those whose addresses
+/// are nearest to the best one's. Its new parts then hold neighbours, which large reads fetch together
 /// and large writes free together.
 ///
 /// Only victims so empty that any choice of them gains two parts are moved up, so a volume that is short

@@ -129,10 +129,35 @@ fn one_census_serves_several_commits() {
     rig.check();
 }
 
+#[test]
+fn an_old_part_goes_before_a_young_one_that_is_a_little_emptier() {
+    let mut rig = filled(Setup::of(1 << 14), 1);
+    rig.commit(&[Edit::Write(8192..8192 + 256)], Cleaning::default());
+    let trims = |start: u64, dead| {
+        (0..4).map(move |part| Edit::Trim(start + part * 64..start + part * 64 + dead))
+    };
+    let edits = Vec::from_iter(trims(0, 32).chain(trims(8192, 36)));
+    let segment_of = |rig: &Rig, block| rig.lookup(&rig.index, block..block + 1)[0].1;
+    rig.commit(&edits, Cleaning::default());
+
+    let [old, young] = [63, 8192 + 63].map(|block| segment_of(&rig, block));
+    let cleaning = Cleaning {
+        wanted_parts: 1,
+        allowed_parts: 2,
+        recount: true,
+        ..Cleaning::default()
+    };
+    while segment_of(&rig, 63) == old && segment_of(&rig, 8192 + 63) == young {
+        rig.commit(&[], cleaning);
+    }
+    assert_eq!(segment_of(&rig, 8192 + 63), young);
+    rig.check();
+}
+
 /// Too large for the steps of one commit, and for one window.
 fn aged_and_large() -> Rig {
     let limits = Limits {
-        steps: 5000,
+        steps: 4000,
         window_bytes: 2000,
         victim_bytes: 20_000,
         dead_segments: 2,
