@@ -1,6 +1,10 @@
 //! Late commits, cleaning and snapshots.
 
-use stonework_lab_sim::{Action, Lie, Setup, Site, Story};
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_lab_sim::{Action, HoldId, Lie, NodeId, Setup, Site, Story};
 
 #[test]
 fn a_commit_that_arrives_after_the_next_one_does_nothing() {
@@ -158,5 +162,69 @@ fn a_put_that_arrives_after_its_segment_has_died_leaves_nothing() {
         story.commit(holder);
         story.heartbeats(Story::ALL);
         story.go(late);
+    });
+}
+
+/// Overwrites a volume until a cleaning is held up on its way to the manager, and further while the next
+/// lot of victims has been copied. `then` ends the story.
+fn copy_ahead(then: impl Fn(&mut Story, NodeId, HoldId)) {
+    const PARTS: u64 = 128;
+    let mut setup = Setup {
+        blocks: PARTS * 64,
+        quota_parts: 3 * PARTS,
+        max_quota_parts: 3 * PARTS,
+        log_quota_bytes: 4 << 20,
+        memory_bytes: 64 << 20,
+        ..Story::setup()
+    };
+    (setup.tuning.commit_blocks, setup.tuning.pack_blocks) = (u64::MAX, 64);
+    Story::tell_with(setup, |story| {
+        let (holder, mut rng) = (story.takeover(), ChaCha8Rng::seed_from_u64(1));
+        let mut overwrite = |story: &mut Story, times| {
+            for _ in 0..times {
+                let first = rng.random_range(0..PARTS * 32) * 16;
+                let write = story.patch(holder, first..first + 16);
+                story.must_succeed(write);
+            }
+        };
+        for part in 0..PARTS {
+            story.patch(holder, part * 512..(part + 1) * 512);
+        }
+        overwrite(story, 2800);
+        story.commit(holder);
+
+        let hold = story.hold(Site::Submit, []);
+        overwrite(story, 900);
+        // Only copies fill several parts here.
+        let landed = story.record().view.mark;
+        let lines = story.segments().into_iter().map(|it| it.line);
+        let copies = lines.filter(|it| it.segment.mark > landed && it.shape.parts() > 1);
+        let marks = BTreeSet::from_iter(copies.map(|it| it.segment.mark));
+        assert_eq!(marks.len(), 2, "no copies were made ahead");
+        then(story, holder, hold);
+    });
+}
+
+#[test]
+fn a_block_that_is_overwritten_after_its_copy_was_made_ahead_stays_overwritten() {
+    copy_ahead(|story, holder, cleaning| {
+        story.go(cleaning);
+        story.commit(holder);
+    });
+}
+
+#[test]
+fn copies_that_were_made_ahead_go_with_their_holder() {
+    copy_ahead(|story, _, cleaning| {
+        story.lose(cleaning);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_snapshot_is_taken_beside_copies_that_were_made_ahead() {
+    copy_ahead(|story, _, cleaning| {
+        story.ask_for_snapshot();
+        story.go(cleaning);
     });
 }
