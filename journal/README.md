@@ -479,6 +479,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3261](3261-a-term-is-promised-to-one-process.md) | A term is promised to one process |
 | [3300](3300-a-groups-members-decide-its-records.md) | A group's members decide its records |
 | [3301](3301-a-managers-late-request-ends-its-own-term.md) | A manager's late request ends its own term |
+| [3320](3320-a-restart-retires-nothing.md) | A restart retires nothing |
+| [3321](3321-a-commit-changes-a-seat.md) | A commit changes a seat |
 | [3340](3340-neighbouring-releases-work-together.md) | Neighbouring releases work together |
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |

@@ -125,15 +125,40 @@ def cut_cleanings(c: Rig) -> str:
     return cut_records(c, "gateway_cleanings_total", lambda: None, share=1)
 
 
-def cut_log_changes(c: Rig) -> str:
-    """The logs of a server that has restarted are retired."""
+def cut_restarts(c: Rig) -> str:
+    """The volumes of a server that has restarted commit."""
     set_up_for_records(c)
 
     def restart_servers() -> None:
         with c.dead(*random.sample(c.servers[c.f :], 2)):
             pass
 
-    return cut_records(c, "gateway_new_logs_total", restart_servers, most=256)
+    return cut_records(c, "gateway_commits_total", restart_servers, most=256)
+
+
+def cut_seat_changes(c: Rig) -> str:
+    """A server that is drained gives up its seats in logs."""
+    set_up_for_records(c)
+
+    def drain_a_server() -> None:
+        for name in c.servers:
+            c.attempt("server", "drain", name, "--cancel")
+        c.attempt("server", "drain", random.choice(c.servers[c.f :]), "--no-wait")
+
+    return cut_records(c, "gateway_seat_changes_total", drain_a_server, most=256)
+
+
+def cut_log_changes(c: Rig) -> str:
+    """A log that has two members in one failure domain is retired."""
+    set_up_for_records(c)
+
+    def move_a_server() -> None:
+        for name in c.servers:
+            c.attempt("server", "move", name, "--domain", f"rack-{name}")
+        moved, other = random.sample(c.servers[c.f :], 2)
+        c.attempt("server", "move", moved, "--domain", f"rack-{other}")
+
+    return cut_records(c, "gateway_new_logs_total", move_a_server, most=256)
 
 
 def cut_closes(c: Rig) -> str:

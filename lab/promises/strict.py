@@ -60,7 +60,7 @@ PARTS = {
     "blackout": ["blackout-4+2", "blackout-8+4"],
     "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns-8+4", "turns_staged-4+2"],
     "liars": ["liars_in_turn-4+2", "liars_in_turn-8+4"],
-    "records": ["cut_commits-4+2", "cut_cleanings-4+2", "cut_log_changes-4+2", "cut_closes-4+2", "cut_closes-8+4"],
+    "records": ["cut_commits-4+2", "cut_cleanings-4+2", "cut_restarts-4+2", "cut_seat_changes-4+2", "cut_log_changes-4+2", "cut_closes-4+2", "cut_closes-8+4"],
     "logs": ["admissions-4+2", "admissions-8+4", "false_acknowledgements-4+2", "deposed_holders-4+2", "deposed_holders-8+4"],
     "no-manager": ["without_manager-4+2", "hot_blocks-4+2"],
     "overload": ["slow_links-4+2", "slow_links_and_liars-4+2"],

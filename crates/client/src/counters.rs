@@ -16,5 +16,6 @@ pub fn add_counters(mut sum: Counters, more: Counters) -> Counters {
     add!(pace_waits log_wait_us memory_wait_us space_wait_us pace_wait_us copied_blocks);
     add!(reads read_rounds writes trims messages batches merged_writes merge_reads);
     add!(shared_logs shared_entries repeated_entries cached_partial_writes changing_logs);
+    add!(seat_changes);
     sum
 }

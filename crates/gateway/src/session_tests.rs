@@ -75,6 +75,7 @@ fn attachment() -> stonework_client::Attachment {
             quota_bytes: 0,
             is_fenced: false,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: None,
         },
         mark: Mark::default(),

@@ -1,6 +1,6 @@
 //! Which logs a server may speak for after a start. [`Admission`] has the reasons.
 //!
-//! Only the disk that a server had when a log was made ever speaks for that log. So a disk that was away
+//! Only the disk that a server had when it took a seat ever speaks for that seat. So a disk that was away
 //! for a while has missed nothing that the server has acknowledged in its logs, and speaks for them again.
 //! Each disk counts its positions in a range of its own, by which it is known when it comes back.
 //!
@@ -190,7 +190,7 @@ impl Standing {
         (self.tenures.iter().filter(|it| it.is_present)).map(|it| &it.runs)
     }
 
-    /// The server's seat in a new log.
+    /// The server's seat in a new log, or in place of a leaver.
     pub fn seat(&self, server: ServerId, term: Term) -> LogSeat {
         let start = self.latest(term);
         mutant!(seats_from_backup => let start = self.start);
@@ -203,7 +203,7 @@ impl Standing {
         self.start.max(Start::beginning_of(term))
     }
 
-    /// Whether the server has started since it took this seat, so that the log should be retired soon.
+    /// Whether the server has started since it took this seat.
     pub fn has_restarted_since(&self, seat: LogSeat) -> bool {
         seat.start < self.start
     }

@@ -2,7 +2,8 @@
 
 use stonework_map::{
     Afterwards, Commit, Credentials, Generation, GoodSignatures, Group, Incarnation, Log, LogId,
-    LogSeat, LostMembers, Mark, Mode, Pin, PinId, Pinned, PublicKey, Share, User, View, Volume,
+    LogSeat, LostMembers, Mark, Mode, Pin, PinId, Pinned, Position, PublicKey, ServerId, Share,
+    Term, User, View, Volume,
 };
 use stonework_mutant::mutant;
 
@@ -33,6 +34,7 @@ impl LogPlan {
             quota_bytes: self.quota_bytes,
             is_fenced: false,
             lost_members: LostMembers::default(),
+            reseating: Default::default(),
             sharing: None,
         }
     }
@@ -301,6 +303,28 @@ pub fn commit(
         begin_generation_afresh(&mut next);
     }
     Some(next)
+}
+
+/// The members whose seats may be filled anew in `next`, which this commit has made. The sender goes on counting all
+/// that its commit does not name, whatever is demanded by now.
+pub fn leavers(present: &Credentials, commit: &Commit, next: &Volume) -> Vec<ServerId> {
+    let log = &present.volume.log;
+    let may_change = next.log.id == log.id && log.lost_members.count() == 0;
+    let is_named = |it: &ServerId| commit.repair.leavers.contains(it) || mutant!(fills_own_seats);
+    let wanted = present.demands.repair.leavers.iter().copied();
+    Vec::from_iter(wanted.filter(|it| may_change && is_named(it) && log.seat_of(*it).is_some()))
+}
+
+/// Gives a [leaver's](leavers) seat to a joiner, in a record that is being made. That may be the same server, with the
+/// disk that it has now.
+pub fn reseat(next: &mut Volume, position: Position, joiner: LogSeat, term: Term) {
+    let log = &mut next.log;
+    log.reseating.revisions.resize(log.members.len(), log.id.0);
+    log.reseating.revisions[usize::from(position)] = next.revision;
+    log.members[usize::from(position)] = joiner;
+    if !mutant!(joiner_takes_any_term) {
+        log.reseating.term = term;
+    }
 }
 
 /// No member takes more than the quota, but a liar can send each segment to only n − f of them. All would

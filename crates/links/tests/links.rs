@@ -151,6 +151,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
             quota_bytes: 0,
             is_fenced: false,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: None,
         },
         mark: Mark::default(),

@@ -1,7 +1,7 @@
 //! The user's side of a volume's log.
 //!
 //! A log lives on t = 6f servers, and its entries are coded k+3f with k = 3f. A quorum is q = t − f, so
-//! two quorums share k correct members, which is enough to decode. The holder [`append`]s, and covers
+//! two quorums share k correct members, which is enough to decode. The holder [appends](Appender), and covers
 //! each read with a [`FenceCheck`]. Nobody reads the log until it is fenced, and a closer [`recover`]s it.
 //! A reader beside the holder can only [confirm](confirm_current) that the log is empty.
 //! A [`SharedLog`] has no holder, and all its clients write and read it.
@@ -15,6 +15,7 @@ mod current;
 mod decide;
 mod fence_check;
 mod findings;
+mod laggards;
 mod lookout;
 mod recover;
 pub mod replica;
@@ -24,7 +25,7 @@ mod survey;
 mod tops;
 
 pub use announce::Announced;
-pub use append::{Entry, append, charge};
+pub use append::{Appender, Entry, charge};
 pub use current::confirm_current;
 pub use fence_check::FenceCheck;
 pub use findings::Reading;

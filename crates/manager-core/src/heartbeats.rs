@@ -49,6 +49,15 @@ const ALL_PAGES_BYTES: usize = 32 << 20;
 
 const MAX_ADDRESS_BYTES: usize = 260;
 
+/// How far a server has come with the records that it was owed when the link began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Paging {
+    /// It has just started, and its logs lack a member until it has them. So the pages follow without a pause.
+    Urgent,
+    Steady,
+    Sent,
+}
+
 /// What one server is owed on one link.
 struct Session {
     link: Link,
@@ -57,6 +66,7 @@ struct Session {
     sent_groups: BTreeSet<GroupId>,
     received_groups: BTreeSet<GroupId>,
     admission: Option<Admission>,
+    paging: Paging,
     lacks_enrolment: bool,
     /// Whether anything but its records has changed since its last response.
     has_new_commands: bool,
@@ -121,6 +131,11 @@ impl Heartbeats {
         (self.sessions.get(&server)).is_some_and(|it| it.received_groups.contains(&group))
     }
 
+    /// Whether the server has been sent, on its present link, all the records that it was owed at first.
+    pub(crate) fn has_sent_records(&self, server: ServerId) -> bool {
+        (self.sessions.get(&server)).is_some_and(|it| it.paging == Paging::Sent)
+    }
+
     /// The earliest time at which the server may get its next response.
     pub(crate) fn earliest_response(&self, server: ServerId) -> Instant {
         let session = self.sessions.get(&server);
@@ -179,6 +194,10 @@ impl Heartbeats {
                 sent_groups: BTreeSet::new(),
                 received_groups: BTreeSet::new(),
                 admission: None,
+                paging: match admission {
+                    Some(_) => Paging::Urgent,
+                    None => Paging::Steady,
+                },
                 lacks_enrolment: false,
                 has_new_commands: true,
                 revoked_through: 0,
@@ -254,6 +273,7 @@ impl Heartbeats {
         };
 
         let page_bytes = PAGE_BYTES.min(ALL_PAGES_BYTES / registry.servers.len());
+        let page_bytes = registry.overrides.page_bytes.unwrap_or(page_bytes);
         let mut bytes = 0;
         for record in session.unsent.extract_if(.., |&it| may_send(registry, it)) {
             let length = match record {
@@ -283,7 +303,11 @@ impl Heartbeats {
         if let Some(last) = commands.revocations.last() {
             session.revoked_through = last.claim().revision;
         }
-        session.has_new_commands = commands.revocations.len() == Revocation::PAGE;
+        if bytes < page_bytes {
+            session.paging = Paging::Sent;
+        }
+        session.has_new_commands =
+            commands.revocations.len() == Revocation::PAGE || session.paging == Paging::Urgent;
         session.responded_at = Some(now);
         commands
     }

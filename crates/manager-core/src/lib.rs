@@ -11,6 +11,7 @@ mod claims;
 mod confirmation;
 mod deletions;
 mod domains;
+mod exposures;
 mod heartbeats;
 mod key_release;
 mod liveness;

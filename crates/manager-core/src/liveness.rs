@@ -13,16 +13,17 @@ use std::ops::Index;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use stonework_control::message::MAX_ACCUSATIONS;
 use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
 use stonework_map::{
     Accusation, Generation, Group, GroupId, LogSeat, MemberCounters, MemberReport, Misbehaviour,
-    ServerId, ShareStatus, Start, Suspect, Volume, VolumeId, VolumeStatus,
+    Position, PublicKey, ServerId, ShareStatus, Start, Suspect, Volume, VolumeId, VolumeStatus,
 };
 use stonework_mutant::mutant;
 
 use crate::long_polls::Link;
 use crate::names::UNNAMED;
-use crate::registry::{Intent, Registry, State, members};
+use crate::registry::{Intent, Registry, State, log_members, members};
 
 /// A server that has said nothing for this long is down. It is also the length of the grace period.
 pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(4);
@@ -52,6 +53,9 @@ const MAX_FLAPS: u32 = 8;
 
 /// How long the accusations may keep coming that a server has earned while it lacked parts.
 const EXCUSE_TIME: Duration = Duration::from_secs(10);
+
+/// For how long a host's logs avoid a server that it has called slow.
+const COMPLAINT_TIME: Duration = Duration::from_secs(10 * 60);
 
 /// How long an admin has to put former disks back, before blank ones take their places for good.
 const BLANK_DISK_PATIENCE: Duration = Duration::from_secs(10 * 60);
@@ -86,6 +90,11 @@ pub(crate) struct ServerLiveness {
     /// When it last came back, and how often it has come back soon after the time before.
     returns: Option<(Instant, u32)>,
     is_admitted: bool,
+    /// Whether its last report followed the last page of its records. A server that has started does not speak for a
+    /// log before it has had that page.
+    pub(crate) has_its_records: bool,
+    /// When each host last called it slow.
+    slow_for: BTreeMap<PublicKey, Instant>,
     volumes: FxHashMap<VolumeId, VolumeStatus>,
     /// Whether `volumes` is all that it has reported, and none of that is news to the manager.
     takes_changes: bool,
@@ -116,6 +125,8 @@ impl ServerLiveness {
             lacked_at: None,
             returns: None,
             is_admitted: false,
+            has_its_records: false,
+            slow_for: BTreeMap::new(),
             volumes: FxHashMap::default(),
             takes_changes: false,
             ahead_in: Vec::new(),
@@ -185,10 +196,14 @@ impl ServerLiveness {
         shares.find(|share| share.group == group).copied()
     }
 
-    /// Whether it has had the record of the volume's log, and yet says that it does not speak for it.
-    pub(crate) fn is_mute_in(&self, volume: &Volume) -> bool {
-        let status = self.volume(volume.id).filter(|_| self.is_admitted);
-        status.is_some_and(|it| it.revision >= volume.log.id.0 && it.log != Some(volume.log.id))
+    /// Whether it has had the record that gave it this position in the volume's log, and yet says that it does not
+    /// speak for the log.
+    pub(crate) fn is_mute_in(&self, volume: &Volume, position: Position) -> bool {
+        let (log, status) = (
+            &volume.log,
+            self.volume(volume.id).filter(|_| self.is_admitted),
+        );
+        status.is_some_and(|it| it.revision >= log.seated_at(position) && it.log != Some(log.id))
     }
 
     fn go_down(&mut self, now: Instant) {
@@ -196,6 +211,7 @@ impl ServerLiveness {
         self.down_since = now;
         self.volumes = FxHashMap::default();
         self.ahead_in.clear();
+        self.slow_for.clear();
         self.revoked_through = 0;
     }
 }
@@ -514,7 +530,7 @@ impl Liveness {
     }
 
     /// Whether the member cannot have lost or missed what no commit has yet. Nothing rebuilds
-    /// that, so a server that has been away counts as faulty until the volumes have left their logs. So
+    /// that, so a server that has been away counts as faulty until the volumes have committed. So
     /// does a joiner until its move has ended, which takes a commit of each volume.
     fn has_latest_writes(&self, registry: &Registry, server: ServerId, group: &Group) -> bool {
         let is_joining = (group.former.iter().chain(&group.abandoned))
@@ -531,11 +547,57 @@ impl Liveness {
 
     /// Whether the server is up, and speaks for the volume's log.
     pub(crate) fn speaks_for(&self, state: &State, server: ServerId, volume: &Volume) -> bool {
-        let heard = self
-            .get(server)
-            .filter(|it| it.is_admitted() && !it.is_mute_in(volume));
-        let seat = volume.log.seat_of(server).filter(|_| heard.is_some());
-        seat.is_some_and(|(_, seat)| !state.servers[&server].standing.has_forgotten(seat))
+        volume.log.seat_of(server).is_some_and(|(position, seat)| {
+            (self.get(server))
+                .is_some_and(|it| it.is_admitted() && !it.is_mute_in(volume, position))
+                && !state.servers[&server].standing.has_forgotten(seat)
+        })
+    }
+
+    /// How many members are up and speak for the log.
+    pub(crate) fn speakers(&self, state: &State, volume: &Volume) -> usize {
+        log_members(volume)
+            .filter(|&it| self.speaks_for(state, it, volume))
+            .count()
+    }
+
+    pub(crate) fn has_log_quorum(&self, state: &State, volume: &Volume) -> bool {
+        self.speakers(state, volume) >= volume.code.log().quorum()
+    }
+
+    /// Notes the servers that a host calls slow, and returns whether there are any. Its word moves only its own logs.
+    /// A server that has just come back was slow for a reason that has passed.
+    pub(crate) fn note_complaints(&mut self, host: PublicKey, accusations: &[Accusation]) -> bool {
+        let (now, mut has_any) = (self.now, false);
+        for accusation in accusations.iter().take(MAX_ACCUSATIONS) {
+            if let (Suspect::Server(id), Misbehaviour::Slow) =
+                (accusation.suspect, accusation.misbehaviour)
+                && let Some(server) = self.servers.get_mut(&id)
+                && server.is_up()
+                && server.up_since + EXCUSE_TIME <= now
+            {
+                server.slow_for.insert(host, now);
+                has_any = true;
+            }
+        }
+        has_any
+    }
+
+    /// Whether the volume's holder has lately called the server slow.
+    pub(crate) fn is_slow_for(&self, server: ServerId, volume: &Volume) -> bool {
+        let complained_at = volume
+            .user
+            .and_then(|it| self.get(server)?.slow_for.get(&it.key));
+        complained_at.is_some_and(|&at| self.now < at + COMPLAINT_TIME)
+    }
+
+    pub(crate) fn forget_complaints(&mut self, host: &PublicKey) {
+        (self.servers.values_mut()).for_each(|it| _ = it.slow_for.remove(host));
+    }
+
+    /// See [`ServerLiveness::has_its_records`].
+    pub(crate) fn note_records_received(&mut self, server: ServerId, has_all: bool) {
+        self.server_mut(server).has_its_records = has_all;
     }
 
     /// Whether the members of one of the volume's groups store different numbers of its parts. One has

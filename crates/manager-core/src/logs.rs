@@ -1,6 +1,6 @@
-//! Where a volume's next log goes, and how large it is.
+//! Where a volume's next log goes, how large it is, and who takes the seats that a commit gives up.
 //!
-//! A log is never repaired, only replaced, so it goes on the t best servers of the moment. A host
+//! No entry is ever copied to a new member, so a log goes on the t best servers of the moment. A host
 //! sends fewer packets if all its volumes have their logs on the same servers. A cluster of exactly t
 //! servers has no choice, and must go on while f are down, so a server that is down is the last choice
 //! and no obstacle.
@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use stonework_ledger::Standing;
 use stonework_ledger::next::{self, LogPlan};
-use stonework_map::{Log, LogSeat, LostMembers, PublicKey, ServerId, Volume};
+use stonework_map::{Log, LogSeat, LostMembers, Position, PublicKey, ServerId, Volume};
+use stonework_mutant::mutant;
 
 use crate::liveness::Liveness;
 use crate::quotas::{self, Quotas};
@@ -73,15 +74,8 @@ impl LogPlacer<'_> {
     }
 
     fn plan_on(&self, servers: &[ServerId], quota_bytes: u64) -> LogPlan {
-        let unknown = Standing::default();
-        let seat = |&server: &ServerId| -> LogSeat {
-            let entry = self.registry.servers.get(&server);
-            entry
-                .map_or(&unknown, |it| &it.standing)
-                .seat(server, self.registry.meta.term)
-        };
         LogPlan {
-            members: servers.iter().map(seat).collect(),
+            members: servers.iter().map(|&it| self.seat(it)).collect(),
             quota_bytes,
             keys: (servers.iter().map(|it| self.registry.servers.get(it)))
                 .map(|entry| entry.map_or(PublicKey([0; 32]), |it| it.key))
@@ -89,12 +83,54 @@ impl LogPlacer<'_> {
         }
     }
 
+    fn seat(&self, server: ServerId) -> LogSeat {
+        let (entry, unknown) = (self.registry.servers.get(&server), Standing::default());
+        (entry.map_or(&unknown, |it| &it.standing)).seat(server, self.registry.meta.term)
+    }
+
     fn choose(&self, volume: &Volume, needs_room: bool) -> Vec<ServerId> {
+        self.choose_beside(volume, u64::from(needs_room) * min_quota_bytes(volume), &[])
+    }
+
+    /// What speaks against the server as a member that needs so much room, the gravest first.
+    fn drawbacks(&self, volume: &Volume, server: ServerId, room_bytes: u64) -> [bool; 5] {
+        let (intent, liveness) = (self.registry.servers[&server].intent, self.liveness);
+        [
+            intent == Intent::Abandon,
+            !liveness.is_probably_up(server) || liveness.awaits_former_disk(self.registry, server),
+            room_bytes > 0 && self.room_on(volume, server) < room_bytes,
+            intent != Intent::Keep,
+            liveness.is_slow_for(server, volume),
+        ]
+    }
+
+    /// Whether nothing speaks against these joiners, and the log then has no two members in one failure domain.
+    fn are_fit(
+        &self,
+        volume: &Volume,
+        room_bytes: u64,
+        stayers: &[ServerId],
+        joiners: &[ServerId],
+    ) -> bool {
+        let all = stayers.iter().chain(joiners).copied();
+        joiners
+            .iter()
+            .all(|&it| !self.drawbacks(volume, it, room_bytes).contains(&true))
+            && self.registry.two_in_one_domain(all).is_none()
+    }
+
+    /// The best servers for the seats that `stayers` leave free.
+    fn choose_beside(
+        &self,
+        volume: &Volume,
+        room_bytes: u64,
+        stayers: &[ServerId],
+    ) -> Vec<ServerId> {
         let Self {
             registry, liveness, ..
         } = *self;
         if !registry.overrides.log_servers.is_empty() {
-            return self.choose_as_told(volume);
+            return self.choose_as_told(volume, stayers);
         }
         let mut nearness = BTreeMap::<ServerId, usize>::new();
         // A volume counts for its first host alone. A shared one would otherwise draw the logs of all its
@@ -116,22 +152,12 @@ impl LogPlacer<'_> {
                 .flat_map(|it| members(registry.group(it.group))),
         );
 
-        let drawbacks = |server: ServerId| {
-            let intent = registry.servers[&server].intent;
-            [
-                intent == Intent::Abandon,
-                !liveness.is_probably_up(server) || liveness.awaits_former_disk(registry, server),
-                needs_room && self.room_on(volume, server) < min_quota_bytes(volume),
-                intent != Intent::Keep,
-            ]
-        };
-        let width = volume.code.log().width();
+        let drawbacks = |server| self.drawbacks(volume, server, room_bytes);
+        let width = volume.code.log().width() - stayers.len();
         let best_of = |mut servers: Vec<ServerId>| {
             servers.retain(|it| {
-                registry
-                    .servers
-                    .get(it)
-                    .is_some_and(|it| it.address.is_some())
+                !stayers.contains(it)
+                    && (registry.servers.get(it)).is_some_and(|it| it.address.is_some())
             });
             servers.sort_by_cached_key(|&server| {
                 (
@@ -144,7 +170,8 @@ impl LogPlacer<'_> {
 
             // A group has at least t members, so there are enough servers, even if an admin has since said
             // that two of them share a failure domain.
-            let mut domains = BTreeSet::new();
+            let taken = stayers.iter().filter_map(|it| registry.servers.get(it));
+            let mut domains = BTreeSet::from_iter(taken.map(|it| &it.domain));
             let (spread, rest): (Vec<_>, Vec<_>) =
                 (servers.into_iter()).partition(|it| domains.insert(&registry.servers[it].domain));
             Vec::from_iter(spread.into_iter().chain(rest).take(width))
@@ -156,9 +183,7 @@ impl LogPlacer<'_> {
         let first =
             placement_hash(volume.id, ServerId::default()) as usize % registry.servers.len();
         let is_ideal = |chosen: &Vec<ServerId>| {
-            chosen.len() == width
-                && chosen.iter().all(|&it| !drawbacks(it).contains(&true))
-                && registry.two_in_one_domain(chosen.iter().copied()).is_none()
+            chosen.len() == width && self.are_fit(volume, room_bytes, stayers, chosen)
         };
         let with_strangers = |count| {
             let all = registry.servers.keys().copied();
@@ -180,8 +205,9 @@ impl LogPlacer<'_> {
         ideal.unwrap_or_else(|| best_of(registry.servers.keys().copied().collect()))
     }
 
-    fn choose_as_told(&self, volume: &Volume) -> Vec<ServerId> {
+    fn choose_as_told(&self, volume: &Volume, stayers: &[ServerId]) -> Vec<ServerId> {
         let mut servers = Vec::from_iter(self.registry.servers.keys().copied());
+        servers.retain(|it| !stayers.contains(it));
         servers.sort_by_cached_key(|&it| {
             let rank = self.registry.overrides.log_rank(it);
             (
@@ -190,7 +216,7 @@ impl LogPlacer<'_> {
                 placement_hash(volume.revision, it),
             )
         });
-        servers.truncate(volume.code.log().width());
+        servers.truncate(volume.code.log().width() - stayers.len());
         servers
     }
 
@@ -257,25 +283,80 @@ impl LogPlacer<'_> {
                 < self.quota_on(volume, &Vec::from_iter(self.registered_members(volume))) / 4
     }
 
-    /// Whether a member has restarted, which in an idle log matters only if it has lost its disk.
+    /// Whether a member has lost its disk. In a shared log with room a restart is as bad, since the announcements were
+    /// only in memory.
     pub(crate) fn has_stale_seat(&self, volume: &Volume) -> bool {
+        let has_announcements = volume.is_shared() && volume.log.quota_bytes > 0;
         volume.log.members.iter().any(|&seat| {
-            self.registry
-                .servers
-                .get(&seat.server)
-                .is_some_and(|entry| match volume.is_idle() {
-                    true => entry.standing.has_forgotten(seat),
-                    false => entry.standing.has_restarted_since(seat),
-                })
+            self.registry.servers.get(&seat.server).is_some_and(|it| {
+                it.standing.has_forgotten(seat)
+                    || (has_announcements || mutant!(restarts_retire_logs) && !volume.is_idle())
+                        && it.standing.has_restarted_since(seat)
+            })
         })
     }
 
     /// Whether a member says that it does not speak for the log, as one does that has found an entry damaged.
     pub(crate) fn has_mute_member(&self, volume: &Volume) -> bool {
-        !volume.is_idle()
-            && self
-                .registered_members(volume)
-                .any(|it| self.liveness[it].is_mute_in(volume))
+        let mut members = (0..).zip(log_members(volume));
+        !volume.is_idle() && members.any(|(position, it)| self.is_mute(volume, position, it))
+    }
+
+    fn is_mute(&self, volume: &Volume, position: Position, server: ServerId) -> bool {
+        (self.liveness.get(server)).is_some_and(|it| {
+            it.is_mute_in(volume, position) && (it.has_its_records || mutant!(mute_before_pages))
+        })
+    }
+
+    /// The members that the holder should give up with one commit, if that leaves a whole log.
+    ///
+    /// The log has no spare member during that commit. So slow members go only while all the others speak.
+    pub(crate) fn leavers(&self, volume: &Volume, patience: Duration) -> Option<Vec<ServerId>> {
+        let is_lost = |&(position, seat): &(Position, &LogSeat)| {
+            self.is_unfit(seat.server, patience)
+                || self.registry.servers[&seat.server]
+                    .standing
+                    .has_forgotten(*seat)
+                || self.is_mute(volume, position, seat.server)
+        };
+        let lost = (0..).zip(&volume.log.members).filter(is_lost);
+        let mut leavers = Vec::from_iter(lost.map(|(_, seat)| seat.server));
+        let slow = log_members(volume).filter(|&it| self.liveness.is_slow_for(it, volume));
+        if leavers.is_empty() && self.speakers(volume) == volume.log.members.len() {
+            leavers.extend(slow.take(volume.code.faults()));
+        }
+        let is_possible = leavers.len() <= volume.code.faults()
+            && volume.log.lost_members.count() == 0
+            && self.joiners(volume, &leavers).is_some();
+        is_possible.then_some(leavers)
+    }
+
+    /// The seats that take the places of these members, if there is a fit server for each. A member that has only lost
+    /// its disk is one.
+    pub(crate) fn joiners(
+        &self,
+        volume: &Volume,
+        leavers: &[ServerId],
+    ) -> Option<Vec<(Position, LogSeat)>> {
+        if leavers.is_empty() {
+            return None;
+        }
+        let stayers = Vec::from_iter(log_members(volume).filter(|it| !leavers.contains(it)));
+        let room_bytes = match self.registry.overrides.log_quota_bytes {
+            Some(_) => 0,
+            None => volume.log.quota_bytes,
+        };
+        let joiners = self.choose_beside(volume, room_bytes, &stayers);
+        let positions = (0..)
+            .zip(log_members(volume))
+            .filter(|it| leavers.contains(&it.1));
+        (joiners.len() == leavers.len() && self.are_fit(volume, room_bytes, &stayers, &joiners))
+            .then(|| {
+                positions
+                    .zip(joiners)
+                    .map(|((position, _), it)| (position, self.seat(it)))
+                    .collect()
+            })
     }
 
     /// The flaps of the least steady of the volume's servers that have come back since this moment.
@@ -294,11 +375,7 @@ impl LogPlacer<'_> {
 
     /// Whether a member is to leave, or has been down for this long, and another server can take its place.
     pub(crate) fn has_replaceable_member(&self, volume: &Volume, patience: Duration) -> bool {
-        let is_unfit = |&server: &ServerId| {
-            self.registry.servers.get(&server).is_none_or(|entry| {
-                self.is_dead_for(server, patience) || entry.intent != Intent::Keep
-            })
-        };
+        let is_unfit = |&server: &ServerId| self.is_unfit(server, patience);
         let unfit = log_members(volume).filter(is_unfit).count();
         unfit > 0
             && self.can_be_left(volume)
@@ -341,12 +418,12 @@ impl LogPlacer<'_> {
                 >= code.quorum()
     }
 
-    /// Whether the record must wait, because it has a new log with too many blank disks that are not admitted.
+    /// Whether the record must wait, because it gives seats, and its log has too many blank disks that are not admitted.
     /// Those may yet give way to the true disks, which would never speak for that log, so nobody could close it.
     pub(crate) fn awaits_former_disks(&self, next: &Volume) -> bool {
         let members = self.registered_members(next);
         let blank = members.filter(|&it| self.liveness.awaits_former_disk(self.registry, it));
-        next.log.id.0 == next.revision && blank.count() > next.code.faults()
+        next.log.last_seated_at() == next.revision && blank.count() > next.code.faults()
     }
 
     /// The part of that which is quick to tell: whether enough of the volume's present servers are up.
@@ -408,7 +485,7 @@ impl LogPlacer<'_> {
         let code = volume.code.log();
         let counts = code.faults() + 1..=2 * code.faults();
         let given_up = Some(lost).filter(|_| counts.contains(&lost.count()));
-        let has_quorum = || self.speakers(volume) >= code.quorum();
+        let has_quorum = || self.liveness.has_log_quorum(self.registry, volume);
         let salvaged = (self.registry.volumes[&volume.id].salvaged_log)
             .filter(|&(log, _)| log == volume.log.id && !has_quorum());
         match salvaged.map(|(_, lost)| lost.salvaged()).or(given_up) {
@@ -417,16 +494,18 @@ impl LogPlacer<'_> {
         }
     }
 
-    fn is_dead_for(&self, server: ServerId, time: Duration) -> bool {
-        !self.liveness.is_probably_up(server)
-            && self.liveness[server].down_since + time <= self.liveness.now()
+    /// Whether the server is to leave, or has been down for this long.
+    fn is_unfit(&self, server: ServerId, patience: Duration) -> bool {
+        self.registry.servers.get(&server).is_none_or(|entry| {
+            entry.intent != Intent::Keep
+                || !self.liveness.is_probably_up(server)
+                    && self.liveness[server].down_since + patience <= self.liveness.now()
+        })
     }
 
     /// How many members are up and speak for the log.
     pub(crate) fn speakers(&self, volume: &Volume) -> usize {
-        log_members(volume)
-            .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
-            .count()
+        self.liveness.speakers(self.registry, volume)
     }
 
     /// A full server that its groups write past keeps the rest of its disk for closers.

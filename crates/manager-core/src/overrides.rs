@@ -18,6 +18,8 @@ pub struct Overrides {
     pub log_quota_bytes: Option<u64>,
     /// The quotas on the groups.
     pub quota: Option<FixedQuota>,
+    /// The bytes of records after which a response to a server is full.
+    pub page_bytes: Option<usize>,
     /// The manager then misses no server, retires no log and sends no steward, until it is
     /// [told to](crate::Intervention).
     pub is_passive: bool,

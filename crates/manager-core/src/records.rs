@@ -467,6 +467,7 @@ impl Records {
 
         let entry = &parts.registry.volumes[&id];
         let (old, was_exposed) = (entry.record.clone(), entry.is_exposed());
+        let was_repair_due = parts.registry.due_repair(id).is_some();
         if old.revision + 1 != revision {
             // A recovery has found a later record meanwhile.
             return;
@@ -485,6 +486,10 @@ impl Records {
             .handle_record(registry, &old, new, parts.liveness.now());
         if was_exposed && !registry.volumes[&id].is_exposed() {
             parts.liveness.require(new);
+            parts.upkeep.handle_end_of_exposure(id);
+        }
+        if was_repair_due && registry.due_repair(id).is_none() {
+            parts.upkeep.handle_repair(id, parts.liveness.now());
         }
         let was_for_readers = |it: &(u32, LogId)| it.1 == old.log.id;
         if old.log.id != new.log.id && !self.readers_closes.get(&id).is_some_and(was_for_readers)
@@ -899,6 +904,11 @@ impl Parts<'_> {
         let mut next = next::commit(&present, &ticket.key, commit, &ticket.votes, plan)?;
         self.registry.name_snapshots(&mut next);
         self.registry.note_commit(volume.id, commit);
+        self.registry.note_repairing_commit(volume.id, commit);
+        let leavers = next::leavers(&present, commit, &next);
+        for (position, joiner) in self.placer().joiners(volume, &leavers).unwrap_or_default() {
+            next::reseat(&mut next, position, joiner, self.registry.meta.term);
+        }
         self.quotas
             .handle_commit(self.registry, self.liveness, &next);
         if next.log.id != volume.log.id {

@@ -1,8 +1,8 @@
-//! Which of the logs that should be retired are retired now.
+//! Which of the logs that should be repaired or retired are seen to now.
 //!
-//! **Problem.** A guest pauses from its holder's petition for a new log until the manager has signed. A dead
-//! rack calls for new logs for a fifth of a fleet, and a power cut for all of it. If all those holders were
-//! told at once, each guest would wait for the whole queue.
+//! **Problem.** A dead rack calls for commits in a fifth of a fleet. Until the manager has signed one, its log has no
+//! spare member, or if the holder leaves the log, its guest pauses. If all those holders were told at once, each would
+//! wait for the whole queue.
 //!
 //! **Rule.** The logs wait here instead, where no guest notices, and only a *window* of demands is outstanding.
 //! The most [urgent](Urgency) go first, and among equals the hosts take turns.
@@ -42,7 +42,7 @@ pub(crate) enum Urgency {
     Idle(usize),
 }
 
-/// A log that should be retired.
+/// A log that should be repaired or retired.
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate {
     pub(crate) urgency: Urgency,
@@ -183,8 +183,8 @@ impl Retirements {
         true
     }
 
-    /// The volume has a new log.
-    pub(crate) fn handle_new_log(&mut self, volume: VolumeId, now: Instant) {
+    /// The volume has a new log, or the commit that was demanded.
+    pub(crate) fn handle_met(&mut self, volume: VolumeId, now: Instant) {
         let demand = self.places.get(&volume).or(self.overdue.get(&volume));
         // An idle volume's record needs no commit, and so says nothing of how long one takes.
         if let Some(demand) = demand.filter(|it| it.host.is_some()) {
@@ -220,7 +220,11 @@ impl Retirements {
             let logs = std::mem::take(&mut self.demands);
             let at_a_time = std::mem::take(&mut self.most_places);
             if logs > MIN_WINDOW {
-                tracing::info!(logs, at_a_time, "has had a series of logs replaced");
+                tracing::info!(
+                    logs,
+                    at_a_time,
+                    "has had a series of logs repaired or replaced"
+                );
             }
             self.window = Window::default();
         }
@@ -296,7 +300,7 @@ mod tests {
             }
             queue.extend(on_the_way.extract_if(..(time + 1, VolumeId(0)), |_| true));
             if let Some((arrived_at, volume)) = queue.pop_front() {
-                retirements.handle_new_log(volume, now);
+                retirements.handle_met(volume, now);
                 done_at.insert(volume.0 as usize, time);
                 longest = longest.max(time - arrived_at);
             }

@@ -277,6 +277,11 @@ impl Simulated {
         self.manager.registry().doubts_name(volume)
     }
 
+    /// Whether a server has returned, and no commit of the volume has named that.
+    pub fn is_exposed(&self, volume: VolumeId) -> bool {
+        self.manager.registry().volumes[&volume].is_exposed()
+    }
+
     /// Something that the manager has begun or been asked for, and that would end if all were well.
     pub fn unfinished_work(&self) -> Option<String> {
         self.manager.unfinished_work()

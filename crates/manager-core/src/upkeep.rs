@@ -1,10 +1,10 @@
-//! What the manager wants of volumes that nobody has asked about: when a log is retired, and when the
+//! What the manager wants of volumes that nobody has asked about: when a log is repaired or retired, and when the
 //! steward closes one.
 //!
-//! Nothing repairs a log, or a segment that no commit has. So after any trouble the holder is told to
-//! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
-//! demands come at doubling intervals, unless an admin is waiting. Only [a few](crate::retirements) are
-//! outstanding at a time.
+//! Nothing rebuilds an entry, or a segment that no commit has. So after any trouble the holder is told to commit. That
+//! commit gives up the seats of up to f members while the guest goes on, and leaves the whole log only if that is too
+//! few. A server that keeps restarting must not keep a holder committing, so these demands come at doubling intervals,
+//! unless an admin is waiting. Only [a few](crate::retirements) are outstanding at a time.
 //!
 //! The steward closes the logs that no holder will: a shared one, that of a detached volume,
 //! and that of a holder
@@ -24,9 +24,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::{AttachmentId, Role};
-use stonework_map::{Barrier, Epoch, Generation, GroupId, Mode, PinId, Volume, VolumeId};
+use stonework_map::{Barrier, Epoch, Generation, GroupId, Mode, PinId, ServerId, Volume, VolumeId};
 use stonework_mutant::mutant;
 
+use crate::exposures::Exposures;
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
 use crate::quotas::{self, Quotas};
@@ -41,7 +42,7 @@ use crate::watchers::Watchers;
 const MEMBER_PATIENCE: Duration = Duration::from_secs(2);
 const IDLE_MEMBER_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The pause between two retirements doubles each time that one server is the cause again.
+/// The pause between two demands doubles each time that one server is the cause again.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
@@ -76,14 +77,25 @@ const MAX_FLATTENINGS: usize = 4;
 /// A flattening that has come no further, for lack of room or of servers, is tried again after this long.
 const FLATTENING_PAUSE: Duration = Duration::from_secs(5);
 
-/// Why a log is retired.
+/// What the manager demands of a volume, and why.
+struct Need {
+    reason: Reason,
+    remedy: Remedy,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reason {
-    /// Its size, its age, the volume's quotas, or the groups from which the volume inherits.
+    /// The log's size or age, the volume's quotas, or the groups from which the volume inherits.
     Housekeeping,
-    /// One of the volume's servers has been away, or is to leave.
+    /// One of the volume's servers has been away, is slow, or is to leave.
     Trouble,
     MuteMember,
+}
+
+enum Remedy {
+    /// A commit that keeps the log, and gives up the seats of these members.
+    Repair(Vec<ServerId>),
+    NewLog,
 }
 
 /// What a holder may still owe after it has got a new log.
@@ -119,7 +131,7 @@ impl Debt {
     }
 }
 
-/// What is remembered of a volume that is not idle, or has lately had a log retired.
+/// What is remembered of a volume that is not idle, or has lately had a demand.
 #[derive(Default)]
 struct Watch {
     /// Since when its holder has been found out of touch.
@@ -136,7 +148,8 @@ struct Watch {
     stalls: u32,
     /// Since when a member has said that the holder stores more than its quota.
     littered_since: Option<Instant>,
-    retired_at: Option<Instant>,
+    /// When trouble last led to a demand.
+    demanded_at: Option<Instant>,
     /// How many of its logs in a row have soon had a mute member.
     mute_logs: u32,
     /// When its shared log was first seen to have entries.
@@ -183,6 +196,7 @@ pub(crate) struct Upkeep {
     watches: BTreeMap<VolumeId, Watch>,
     settling: BTreeMap<VolumeId, Settling>,
     retirements: Retirements,
+    exposures: Exposures,
     /// The volumes that should not wait for the next review of all.
     due: BTreeSet<VolumeId>,
     is_review_due: bool,
@@ -205,6 +219,7 @@ impl Upkeep {
             watches: BTreeMap::new(),
             settling: BTreeMap::new(),
             retirements: Retirements::default(),
+            exposures: Exposures::default(),
             due: BTreeSet::new(),
             is_review_due: false,
             reviews_per_tick: settings.reviews_per_tick,
@@ -220,6 +235,7 @@ impl Upkeep {
     /// Has the next few volumes reviewed in this turn, and those that are awaited.
     pub(crate) fn review_more(&mut self, registry: &Registry, liveness: &Liveness) {
         self.retirements.tick(liveness.now());
+        self.awaited.extend(self.exposures.take_due(liveness.now()));
         let next = (self.all_rota).next(registry.kept_volumes(), self.reviews_per_tick);
         self.due.extend(next);
         for (&server, entry) in registry.servers.iter() {
@@ -248,6 +264,26 @@ impl Upkeep {
         self.due.insert(volume);
     }
 
+    /// An admin waits for these volumes, if they are exposed.
+    pub(crate) fn hurry_exposures(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
+        let waiting = volumes.into_iter().filter(|&it| self.exposures.hurry(it));
+        self.awaited.extend(waiting);
+    }
+
+    pub(crate) fn hurry_all_exposures(&mut self) {
+        self.hurry_exposures(Vec::from_iter(self.exposures.waiting()));
+    }
+
+    pub(crate) fn handle_end_of_exposure(&mut self, volume: VolumeId) {
+        self.exposures.forget(volume);
+    }
+
+    /// The holder has made the commit that was demanded.
+    pub(crate) fn handle_repair(&mut self, volume: VolumeId, now: Instant) {
+        self.retirements.handle_met(volume, now);
+        self.watch(volume).owing_since = None;
+    }
+
     pub(crate) fn note_word_from_holder(&mut self, volume: VolumeId) {
         self.watch(volume).silent_since = None;
     }
@@ -266,7 +302,7 @@ impl Upkeep {
 
     pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume, now: Instant) {
         if old.log.id != new.log.id {
-            self.retirements.handle_new_log(new.id, now);
+            self.retirements.handle_met(new.id, now);
         }
         if new.is_deleted {
             self.retirements.forget(new.id);
@@ -394,17 +430,29 @@ impl Upkeep {
             if is_gone && self.settling.remove(&id).is_some() {
                 commands.push(StewardCommand::StopSettling(id));
             }
-            if !is_gone && is_awaited(registry, id) {
+            match entry.is_exposed() {
+                true => self.exposures.note(id, liveness.now()),
+                false => self.exposures.forget(id),
+            }
+            if !is_gone && (is_awaited(registry, id) || self.exposures.is_due(id)) {
                 self.attend_to([id]);
             } else {
                 self.awaited.remove(&id);
             }
+            if entry.salvaged_log.is_some()
+                && liveness.has_log_quorum(registry, &entry.record)
+                && !mutant!(consent_sleeps)
+            {
+                registry.forget_salvage(id);
+            }
             if !may_be_kept_up(registry, id) {
                 continue;
             }
-            if !entry.wanted_groups.is_empty() {
+            if !registry.volumes[&id].wanted_groups.is_empty() {
                 registry.want_record(id);
             }
+            #[cfg(mutants)]
+            crate::exposures::believe_hearsay(registry, liveness, id);
             let placer = LogPlacer {
                 registry,
                 liveness,
@@ -415,13 +463,13 @@ impl Upkeep {
                 registry.want_record(id);
             } else if self.retirements.is_waiting(id) {
                 (self.retirements).enqueue(id, candidate(placer, watchers, id));
-            } else if !registry.volumes[&id].is_retiring() {
+            } else if !has_demand(registry, id) {
                 // A recovery may have replaced the log of which something was demanded.
                 self.retirements.forget(id);
-                match self.reason_to_retire(placer, id) {
+                match self.need(placer, id) {
                     // Sharers go on until the steward begins, and its closes have a limit of their own.
-                    Some(reason) if registry.volume(id).log.sharing.is_some() => {
-                        self.retire(registry, id, reason, liveness.now())
+                    Some(need) if registry.volume(id).log.sharing.is_some() => {
+                        self.demand(registry, id, need, liveness.now())
                     }
                     Some(_) => (self.retirements).enqueue(id, candidate(placer, watchers, id)),
                     None => {}
@@ -431,7 +479,7 @@ impl Upkeep {
         self.make_demands(registry, liveness, watchers, quotas);
     }
 
-    /// Retires the logs whose turn it is, if that is still called for.
+    /// Makes the demands whose turn it is, if they are still called for.
     fn make_demands(
         &mut self,
         registry: &mut Registry,
@@ -450,35 +498,36 @@ impl Upkeep {
             };
             let is_ready = may_be_kept_up(registry, id)
                 && placer.without_lost_members(registry.volume(id)).is_none();
-            let reason = is_ready.then(|| self.reason_to_retire(placer, id));
-            let Some(reason) = reason.flatten() else {
+            let Some(need) = is_ready.then(|| self.need(placer, id)).flatten() else {
                 self.retirements.forget(id);
                 continue;
             };
             if (self.retirements).demand(id, candidate(placer, watchers, id), now) {
-                self.retire(registry, id, reason, now);
+                self.demand(registry, id, need, now);
             }
         }
     }
 
-    fn retire(&mut self, registry: &mut Registry, id: VolumeId, reason: Reason, now: Instant) {
-        if reason != Reason::Housekeeping {
+    fn demand(&mut self, registry: &mut Registry, id: VolumeId, need: Need, now: Instant) {
+        if need.reason != Reason::Housekeeping {
             let watch = self.watch(id);
-            watch.retired_at = Some(now);
+            watch.demanded_at = Some(now);
             watch.mute_logs =
-                (watch.mute_logs).saturating_add((reason == Reason::MuteMember).into());
+                (watch.mute_logs).saturating_add((need.reason == Reason::MuteMember).into());
         }
-        registry.want_new_log(id);
+        match need.remedy {
+            Remedy::Repair(leavers) => registry.want_repair(id, leavers),
+            Remedy::NewLog => registry.want_new_log(id),
+        }
     }
 
     fn watch(&mut self, volume: VolumeId) -> &mut Watch {
         self.watches.entry(volume).or_default()
     }
 
-    fn reason_to_retire(&mut self, placer: LogPlacer, id: VolumeId) -> Option<Reason> {
-        let (entry, now) = (&placer.registry.volumes[&id], placer.liveness.now());
-        let volume: &Volume = &entry.record;
-        if entry.is_retiring()
+    fn need(&mut self, placer: LogPlacer, id: VolumeId) -> Option<Need> {
+        let (volume, now) = (placer.registry.volume(id), placer.liveness.now());
+        if has_demand(placer.registry, id)
             || volume.log.is_fenced
             || placer.liveness.expects_servers(placer.registry)
         {
@@ -492,40 +541,57 @@ impl Upkeep {
             || self.is_old_shared_log(placer, volume)
             || (self.inherited_at.get(&id)).is_some_and(|it| it.1 > volume.revision)
         {
-            return (placer.can_be_replaced(volume)).then_some(Reason::Housekeeping);
+            let (reason, remedy) = (Reason::Housekeeping, Remedy::NewLog);
+            return (placer.can_be_replaced(volume)).then_some(Need { reason, remedy });
         }
 
-        let patience = if volume.is_idle() {
-            IDLE_MEMBER_PATIENCE
-        } else {
-            MEMBER_PATIENCE
-        };
-        let is_troubled = entry.is_exposed()
-            || placer.has_stale_seat(volume)
-            || placer.has_replaceable_member(volume, patience)
-            || placer.can_be_spread(volume)
-            || placer.is_too_small(volume);
-        if !is_troubled && !placer.has_mute_member(volume) {
-            return None;
-        }
-
+        let need = self.trouble(placer, volume)?;
         let watch = self.watch(id);
-        let age = watch.retired_at.map_or(Duration::MAX, |at| now - at);
+        let age = watch.demanded_at.map_or(Duration::MAX, |at| now - at);
         if age > 2 * LONGEST_PAUSE {
             watch.mute_logs = 0;
         }
-        let doublings = if is_troubled {
-            placer.flaps(volume, watch.retired_at).saturating_sub(1)
-        } else {
-            watch.mute_logs
+        let doublings = match need.reason {
+            Reason::MuteMember => watch.mute_logs,
+            _ => placer.flaps(volume, watch.demanded_at).saturating_sub(1),
         };
         let pause = (FIRST_PAUSE * (1 << doublings.min(16))).min(LONGEST_PAUSE);
-        let is_due = age >= pause || placer.liveness.is_checked_since(watch.retired_at);
-        let reason = match is_troubled {
-            true => Reason::Trouble,
-            false => Reason::MuteMember,
+        let is_due = age >= pause || placer.liveness.is_checked_since(watch.demanded_at);
+        (is_due && placer.can_be_replaced(volume)).then_some(need)
+    }
+
+    /// What the volume's servers call for. Only a host's commit can repair a log.
+    fn trouble(&self, placer: LogPlacer, volume: &Volume) -> Option<Need> {
+        let registry = placer.registry;
+        let patience = match volume.is_idle() {
+            true => IDLE_MEMBER_PATIENCE,
+            false => MEMBER_PATIENCE,
         };
-        (is_due && placer.can_be_replaced(volume)).then_some(reason)
+        let is_held = volume.user.is_some() && !volume.is_used_by(&registry.meta.manager);
+        let leavers = is_held.then(|| placer.leavers(volume, patience)).flatten();
+        let is_slow = |&it: &ServerId| placer.liveness.is_slow_for(it, volume);
+
+        let is_misplaced = placer.can_be_spread(volume) || placer.is_too_small(volume);
+        let lacks_member = placer.has_stale_seat(volume)
+            || placer.has_replaceable_member(volume, patience)
+            || leavers.iter().flatten().any(is_slow);
+        let has_mute_member = placer.has_mute_member(volume);
+        let is_exposed =
+            registry.volumes[&volume.id].is_exposed() && self.exposures.is_due(volume.id);
+
+        let reason = match is_misplaced || lacks_member || is_exposed {
+            true => Reason::Trouble,
+            false => has_mute_member.then_some(Reason::MuteMember)?,
+        };
+        let remedy = match leavers {
+            _ if is_misplaced || !is_held => Remedy::NewLog,
+            // No record can be made yet, and the log would have no spare member meanwhile.
+            _ if registry.unchecked().contains(&volume.id) => return None,
+            Some(leavers) if !mutant!(leavers_retire_logs) => Remedy::Repair(leavers),
+            _ if lacks_member || has_mute_member => Remedy::NewLog,
+            _ => Remedy::Repair(Vec::new()),
+        };
+        Some(Need { reason, remedy })
     }
 
     /// One member's word will do, since a dead writer may have reached only one. So a liar can cause a close,
@@ -744,10 +810,14 @@ fn candidate(placer: LogPlacer, watchers: &Watchers, id: VolumeId) -> Candidate 
     }
 }
 
+fn has_demand(registry: &Registry, id: VolumeId) -> bool {
+    registry.volumes[&id].is_retiring() || registry.due_repair(id).is_some()
+}
+
 /// Whether the volume's holder, if it has one, must commit.
 fn owes_commit(registry: &Registry, id: VolumeId) -> bool {
-    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
-    entry.is_retiring()
+    let volume = registry.volume(id);
+    has_demand(registry, id)
         || volume.log.is_fenced
         || registry.has_old_epoch(volume)
         || volume.is_overcounted()
@@ -757,8 +827,7 @@ fn owes_commit(registry: &Registry, id: VolumeId) -> bool {
 fn is_awaited(registry: &Registry, id: VolumeId) -> bool {
     let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
     let is_wanted = || registry.mode(id) != Mode::Sole || registry.awaited_barrier(id).is_some();
-    let needs_commit =
-        || volume.user.is_none() || entry.is_exposed() || owes_commit(registry, id) || is_wanted();
+    let needs_commit = || volume.user.is_none() || owes_commit(registry, id) || is_wanted();
     !volume.is_idle() && needs_commit()
         || volume.is_flattening()
         || volume.is_overcounted()

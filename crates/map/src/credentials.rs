@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BadRecord, Barriers, Claim, Endpoint, Grant, Group, GroupId, Key, Keyring, LogId, Mode, PinId,
-    PublicKey, Signed, Verified, Volume, WrongKey,
+    PublicKey, Repair, Signed, Verified, Volume, WrongKey,
 };
 
 /// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
@@ -25,6 +25,8 @@ pub struct Demands {
     pub barriers: Barriers,
     /// A commit soon after the last write, since readers or a standby need a manager until there is one.
     pub has_readers: bool,
+    /// What the next commit is to name, and whether that commit is due.
+    pub repair: Repair,
 }
 
 /// [`Credentials`] as they come from the manager.

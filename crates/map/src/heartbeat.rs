@@ -11,8 +11,8 @@ use crate::{
 ///
 /// A server that starts may have an old or empty disk, and so may have forgotten an entry or a
 /// fence. It therefore says nothing about any log until it is admitted. From then on it speaks for
-/// the logs that were made during this run. It speaks for an older log only if it has the disk
-/// that it had when that log was made, that disk has not gone back, and the manager has sent it a
+/// the seats that it was given during this run. It speaks for an older seat only if it has the disk
+/// that it had when it took that seat, that disk has not gone back, and the manager has sent it a
 /// record with that log during this run.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Admission {

@@ -21,6 +21,7 @@ mod heartbeat;
 mod ids;
 mod petition;
 mod pin;
+mod repair;
 mod runs;
 mod sharing;
 mod volume;
@@ -42,6 +43,7 @@ pub use ids::{
 };
 pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
 pub use pin::{Pin, Pinned};
+pub use repair::Repair;
 pub use runs::Runs;
 pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
@@ -53,7 +55,9 @@ pub use stonework_seal::{
     BLOCK_BYTES, Code, Digest, LogCode, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, Parts, Position, Rows,
     Shape,
 };
-pub use volume::{Access, Limits, Log, LogSeat, LostMembers, Proposal, Share, User, View, Volume};
+pub use volume::{
+    Access, Limits, Log, LogSeat, LostMembers, Proposal, Reseating, Share, User, View, Volume,
+};
 
 /// What one part takes on each member's disk, however few rows it has. Quotas count parts.
 pub const SLOT_BYTES: u64 = ((MAX_PART_ROWS + 1) * BLOCK_BYTES) as u64;

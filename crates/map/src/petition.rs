@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Barrier, CatalogRoot, Certificate, Epoch, GroupId, Incarnation, LogId, Mark, PinId, Pinned,
-    SharedRoom, Statement, VolumeId,
+    Repair, SharedRoom, Statement, VolumeId,
 };
 
 /// A request about one volume.
@@ -86,6 +86,8 @@ pub struct Commit {
     pub flattened_blocks: u64,
     /// The barrier that was demanded when the sender took the mark.
     pub barrier: Option<Barrier>,
+    /// The repair that the sender knew when it took the mark.
+    pub repair: Repair,
 }
 
 impl Commit {

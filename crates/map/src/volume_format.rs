@@ -19,7 +19,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Volume, WrappedKey};
+use crate::{Reseating, Volume, WrappedKey};
 
 /// The first version has a `bool` in the place of the flags, and so refuses any other bit.
 const IS_DELETED: u8 = 1;
@@ -29,19 +29,23 @@ const HAS_ADDITIONS: u8 = 2;
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 enum Addition {
     Keys(Vec<WrappedKey>),
+    Reseating(Reseating),
 }
 
 impl Addition {
     /// Those of the volume's later fields that do not have their defaults, in the order of the variants.
     fn all_of(volume: &Volume) -> Vec<Self> {
         let keys = (!volume.keys.is_empty()).then(|| Self::Keys(volume.keys.clone()));
-        [keys].into_iter().flatten().collect()
+        let reseating = (volume.log.reseating != Reseating::default())
+            .then(|| Self::Reseating(volume.log.reseating.clone()));
+        [keys, reseating].into_iter().flatten().collect()
     }
 
     /// The addition may be a liar's.
     fn apply(self, volume: &mut Volume) {
         match self {
             Self::Keys(keys) => volume.keys = keys,
+            Self::Reseating(reseating) => volume.log.reseating = reseating,
         }
     }
 }

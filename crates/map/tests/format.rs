@@ -4,7 +4,10 @@
 
 use borsh::BorshDeserialize;
 use stonework_cipher::Key;
-use stonework_map::{NodeKey, Proposal, Record, Signed, Verified, Volume, VolumeId, WrappedKey};
+use stonework_map::{
+    NodeKey, Proposal, Record, Reseating, Signed, Start, Term, Verified, Volume, VolumeId,
+    WrappedKey,
+};
 
 fn manager() -> NodeKey {
     NodeKey::from_seed([1; 32])
@@ -59,6 +62,31 @@ fn the_bytes_of_a_record_with_keys_stay_as_they_are() {
     let bytes = borsh::to_vec(&Signed::new(encrypted(), &manager())).unwrap();
     assert_eq!(*verify::<Volume>(&bytes).unwrap(), encrypted());
     assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "431419e7cf8d067c");
+}
+
+#[test]
+fn the_bytes_of_a_record_with_changed_seats_stay_as_they_are() {
+    let mut volume = plain();
+    assert_eq!(volume.log.last_seated_at(), volume.log.id.0);
+    volume.log.reseating = Reseating {
+        term: Term(1 << 41),
+        revisions: Vec::from_iter((37..).take(volume.log.members.len())),
+    };
+    let bytes = borsh::to_vec(&Signed::new(volume.clone(), &manager())).unwrap();
+    assert_eq!(*verify::<Volume>(&bytes).unwrap(), volume);
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "4ba1b331dc497260");
+
+    volume.log.reseating.revisions.pop();
+    assert!(!volume.is_well_formed());
+}
+
+/// A liar can raise its seat's number into a later term by restarting often enough.
+#[test]
+fn no_seat_raises_its_logs_term() {
+    let mut log = plain().log;
+    let term = log.term();
+    log.members[0].start = Start::beginning_of(Term(term.0 + 9));
+    assert_eq!(log.term(), term);
 }
 
 /// A server that could take the keys out of a record would have its clients write plain text.

@@ -1,7 +1,7 @@
 //! A member's side of one volume's log.
 //!
 //! The member holds entries only of the log that its newest record names, and drops them in the batch
-//! that stores a record with another. So it can deny an entry of that log, and of no other.
+//! that stores a record with another, or without its seat. So it can deny an entry of that log, and of no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -125,9 +125,10 @@ impl Log {
     }
 
     /// Drops what a newer record has made obsolete. The changes must be stored with that record.
-    pub fn follow(&mut self, record: &Volume) -> Vec<Change> {
+    pub fn follow(&mut self, host: &Host, record: &Volume) -> Vec<Change> {
         let has_ended = record.log.id != self.id || record.is_deleted;
-        let covered = if has_ended {
+        let has_left = (host.standing.server()).is_some_and(|it| record.log.seat_of(it).is_none());
+        let covered = if has_ended || has_left && !mutant!(leaver_keeps_entries) {
             u64::MAX
         } else {
             record.mark.number
@@ -187,6 +188,10 @@ impl Log {
         call.require_well_formed(charge_bytes <= charge(code, EntryHeader::MAX_PAYLOAD_BYTES))?;
         call.require_well_formed(!matches!(header.kind, EntryKind::Shared(_)))?;
         if seal.check(code, position, fragment.clone()).is_err() {
+            // The fragment may be for a position that the member had earlier.
+            call.require(
+                call.revision >= record.log.seated_at(position) || mutant!(convicts_late_entries),
+            )?;
             return Err(call.convict(Misbehaviour::InconsistentWrite));
         }
 

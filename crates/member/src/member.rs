@@ -568,7 +568,7 @@ impl State {
         // A request from before this log does not ask it, and may be a late one of the manager that has made it.
         // Its answer only shows the newer record.
         let asks_this_log =
-            call.revision >= call.volume.log.id.0 || mutant!(late_request_ends_term);
+            call.revision >= call.volume.log.last_seated_at() || mutant!(late_request_ends_term);
         let log_term = asks_this_log.then(|| call.volume.log.term());
         if !(self.host.standing).promise_to(to, term, log_term) {
             return Err(Refusal::Conflict);
@@ -639,7 +639,7 @@ impl State {
         }
         let obsolete = (self.logs.borrow_mut().entry(record.id))
             .or_insert_with(|| Log::new(&record))
-            .follow(&record);
+            .follow(&self.host, &record);
         self.host.records.keep_volume(record.clone(), obsolete);
         self.review_shares(&record);
     }

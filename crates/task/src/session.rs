@@ -123,8 +123,9 @@ impl Session {
             return self.update_records(&answer);
         }
         self.0.answered_revision.set(answer.volume.revision);
-        // A holder that forgot a barrier would be deposed for it.
+        // A holder that forgot a barrier or a repair would be deposed for it.
         answer.demands.barriers = answer.demands.barriers.or_later(own.demands.barriers);
+        answer.demands.repair = answer.demands.repair.or_later(&own.demands.repair);
 
         let (volume, groups) = newest_records(&own, &answer);
         let is_latest = groups == answer.groups;

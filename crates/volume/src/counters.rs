@@ -60,7 +60,9 @@ pub struct Counters {
     pub commit_parts: u64,
     /// Those of its commits that brought a new log.
     pub new_logs: u64,
-    /// 1 while its requests wait for a close or a change of logs, which only a manager can end.
+    /// Those that gave up seats of the log.
+    pub seat_changes: u64,
+    /// 1 amid a close, or a change of logs or of seats, which only a manager can end.
     pub changing_logs: u64,
     /// The reads that were repeated because too few servers had the blocks.
     pub read_retries: u64,

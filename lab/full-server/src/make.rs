@@ -196,6 +196,7 @@ impl Arguments {
                 quota_bytes: 0,
                 is_fenced: false,
                 lost_members: Default::default(),
+                reseating: Default::default(),
                 sharing: None,
             },
             mark: last.mark,

@@ -236,6 +236,7 @@ impl Cluster {
                 lost_entries: 0,
                 flattened_blocks: 0,
                 barrier: None,
+                repair: Default::default(),
                 afterwards: afterwards[script.below(4)],
             })),
         };

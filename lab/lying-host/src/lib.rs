@@ -337,6 +337,7 @@ impl LyingHost {
             lost_entries: 0,
             flattened_blocks: 0,
             barrier: credentials.demands.barriers.demanded(),
+            repair: credentials.demands.repair.clone(),
             after: credentials.volume.view.commit,
             mark,
             root: credentials.volume.view.root.clone(),

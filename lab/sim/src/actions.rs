@@ -1,5 +1,6 @@
 //! The steps of which scripts are made.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use stonework_map::ServerId;
 use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
+use crate::world::Role;
 use crate::{Lie, LyingHost, NodeId, Site, World};
 
 /// A write of this many blocks goes straight into a segment.
@@ -70,6 +72,8 @@ actions! {
     Commit,
     /// The manager demands a new log.
     Move,
+    /// The manager demands a commit that gives up some seats of the log.
+    Reseat,
     /// The holder releases the volume.
     Release,
     /// The volume is attached to a new host, and the old holder goes on running.
@@ -118,6 +122,10 @@ actions! {
     ///
     /// [`Setup::loses_logs`]: crate::Setup::loses_logs
     OldDisk,
+    /// A server starts with the logs and records of its copy, within the bound, and reports. The manager may not notice.
+    Slip,
+    /// That server counts as correct again if the manager says so, and another begins to lie.
+    Turn,
     /// A part or a row rots on a server, within the bound.
     Rot,
     /// The manager stops, or starts again.
@@ -141,7 +149,7 @@ impl Action {
             Patch => &[Get, Append],
             Large | Pack | Burst => &[Put, Append, Answer],
             Read | OldRead | Status | Inspect => &[Confirm, Get, Answer],
-            Commit | Move | Release | Snapshot | Replace | Notify | Lie | Wait => {
+            Commit | Move | Reseat | Release | Snapshot | Replace | Notify | Lie | Wait => {
                 &[Put, Append, Amend, Submit, Propose, Learn]
             }
             Takeover | Reopen | Reclose => &[
@@ -225,6 +233,11 @@ impl World {
         let volume = self.volume();
         match action {
             Action::Move => self.intervene(Intervention::RetireLog(volume))?,
+            Action::Reseat => {
+                let faults = self.setup.code.faults();
+                let leavers = BTreeSet::from_iter((0..faults).map(|_| self.log_member()));
+                self.intervene(Intervention::Reseat(volume, Vec::from_iter(leavers)))?
+            }
             Action::Replace => self.replace_a_member()?,
             Action::Notify => {}
             Action::Snapshot => _ = self.ask_for_snapshot()?,
@@ -282,11 +295,18 @@ impl World {
             Action::OldDisk if self.setup.loses_logs => self.lose_log(any)?,
             Action::OldDisk => {
                 let (victim, is_emptied) = (self.victim()?, self.rng.random());
+                self.slipped = None;
                 self.lose_disk(victim, is_emptied);
+            }
+            Action::Slip if !self.setup.loses_logs && !self.setup.has_real_stores => self.slip()?,
+            Action::Turn => {
+                self.forgive_the_slip()?;
+                return self.act_on_servers(Action::Corrupt);
             }
             Action::Rot => {
                 let victim = self.victim()?;
                 self.judge.borrow_mut().count_as_faulty(victim);
+                self.slipped = None;
                 self.machine(victim).disk.clone().rot(&mut self.rng)?;
             }
             _ => return None,
@@ -332,6 +352,45 @@ impl World {
         let is_emptied = !self.machine(server).is_image_behind || self.rng.random_ratio(1, 4);
         self.lose_rows(server, is_emptied);
         Some(())
+    }
+
+    fn slip(&mut self) -> Option<()> {
+        let victim = self.victim()?;
+        let was_correct = !self.judge.borrow().faulty.contains(&victim);
+        self.judge.borrow_mut().count_as_faulty(victim);
+        self.slipped = self.slipped.or(was_correct.then_some(victim));
+        self.lose_rows(victim, false);
+        for _ in 0..2 {
+            self.run_for(Duration::from_millis(2));
+            self.heartbeat(victim, true);
+        }
+        Some(())
+    }
+
+    /// A fault lasts until the server is admitted, the volume is no longer exposed, the server lacks nothing, and every
+    /// round that it has answered has ended. Only a deposed manager or holder can have an older round.
+    fn forgive_the_slip(&mut self) -> Option<()> {
+        let (server, volume) = (self.slipped?, self.volume());
+        let record = self.credentials()?.volume;
+        let report = self.report(server).filter(|it| it.is_admitted)?;
+        let status = report.volumes.iter().find(|it| it.volume == volume)?;
+        let is_whole = (status.shares.iter())
+            .all(|it| it.whole_at >= record.revision && it.lacking_parts == 0)
+            && (status.log.is_some() || record.log.seat_of(server).is_none());
+
+        let managers = self
+            .nodes
+            .values()
+            .filter(|it| matches!(it.role, Role::Manager(_)));
+        let is_alone = managers.count() == 1 && self.holders().len() + self.liars().len() <= 1;
+        let manager = self.manager()?;
+        let is_over = !manager.is_exposed(volume)
+            && manager.unfinished_work().is_none()
+            && record.user.is_some();
+        (is_whole && is_alone && is_over && self.machine(server).lie.is_none()).then(|| {
+            self.slipped = None;
+            self.judge.borrow_mut().faulty.remove(&server);
+        })
     }
 
     fn pick<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {

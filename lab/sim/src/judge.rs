@@ -69,6 +69,7 @@ pub struct Judge {
     pub(crate) snapshots: BTreeMap<PinId, Snapshot>,
     pub(crate) faulty: BTreeSet<ServerId>,
     pub(crate) lying_hosts: BTreeSet<PublicKey>,
+    pub(crate) called_slow: BTreeSet<ServerId>,
     /// The attachment of each process that may share the volume.
     pub(crate) sharers: BTreeMap<NodeId, AttachmentId>,
     /// The records of the volume and of its ancestors while they were the volume, by revision.
@@ -105,6 +106,7 @@ impl Judge {
             snapshots,
             faulty,
             lying_hosts,
+            called_slow: BTreeSet::new(),
             sharers: BTreeMap::new(),
             records: BTreeMap::new(),
             signed: BTreeMap::new(),
@@ -284,6 +286,11 @@ impl Judge {
     }
 
     pub(crate) fn handle_accusation(&mut self, accusation: Accusation) {
+        if let (Suspect::Server(server), Misbehaviour::Slow) =
+            (accusation.suspect, accusation.misbehaviour)
+        {
+            self.called_slow.insert(server);
+        }
         let is_guilty = match accusation.suspect {
             Suspect::Server(server) => self.faulty.contains(&server),
             Suspect::Caller(key) => self.lying_hosts.contains(&key),

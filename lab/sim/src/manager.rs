@@ -71,6 +71,7 @@ impl Managers {
                 log_servers: vec![Vec::new(); 2 * usize::from(is_fixed)],
                 log_quota_bytes: is_fixed.then_some(setup.log_quota_bytes),
                 quota: is_fixed.then_some(quota),
+                page_bytes: None,
                 is_passive: setup.control == Control::Steps,
             },
             last_link: 0,

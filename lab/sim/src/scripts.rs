@@ -57,6 +57,30 @@ pub const SCRIPTS: &[(&str, &str)] = &[
     ("move", "Write Move Write Takeover Write OldRead Read"),
     ("unheard-move", "Write Move@Learn Takeover Write OldRead"),
     (
+        "reseat",
+        "Write Reseat@Submit Write@Append Write Read Go Kill Takeover Read",
+    ),
+    (
+        "unheard-reseat",
+        "Reseat@Learn Write Write Takeover Write OldRead OldWrite Read",
+    ),
+    (
+        "slow-reseat",
+        "Write Reseat@Put Write@Append Write Go Grow Takeover Read",
+    ),
+    (
+        "two-reseats",
+        "Reseat@Submit Write@Append Reseat Write Go Write Go Takeover Read OldRead",
+    ),
+    (
+        "restored-reseat",
+        "Write Backup Reseat@Propose Restore Write Reseat Go Write Restore Takeover Read",
+    ),
+    (
+        "slip",
+        "Backup Write Commit@Submit Backup Write@Append Slip Go Tidy Turn Notify Tidy Tidy Turn Kill Takeover Read",
+    ),
+    (
         "closers",
         "Write@Append Takeover@Submit Takeover Read Go Go OldRead Tidy",
     ),
@@ -245,7 +269,10 @@ fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
     let is_stormy = aimed.is_none() || rng.random_ratio(1, 4);
 
     world.note(|| format!("-- {:?}", world.setup));
-    for _ in 0..world.setup.code.faults() * usize::from(rng.random_ratio(4, 5)) {
+    let may_slip = script.iter().any(|(action, _)| *action == Action::Slip);
+    for _ in
+        0..(world.setup.code.faults() - usize::from(may_slip)) * usize::from(rng.random_ratio(4, 5))
+    {
         world.step(Action::Corrupt, Duration::ZERO);
     }
     world.step(Action::Takeover, Duration::from_millis(10));
@@ -388,6 +415,9 @@ fn embroider(mut script: Vec<Step>, setup: &Setup, rng: &mut ChaCha8Rng) -> Vec<
     }
     if kinds.contains(&LiarTakeover) {
         kinds.extend([Lie; 4]);
+    }
+    if kinds.contains(&Slip) {
+        kinds.extend([Backup, Notify, Tidy, Turn]);
     }
     if setup.loses_logs {
         kinds.extend([

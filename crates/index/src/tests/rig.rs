@@ -448,6 +448,7 @@ pub fn first_record(setup: Setup) -> Volume {
             quota_bytes: 0,
             is_fenced: false,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: None,
         },
         mark: Mark {

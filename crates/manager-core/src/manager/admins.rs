@@ -257,6 +257,11 @@ impl Manager {
             ListServers => return Ok(Reply::Servers(self.views().servers())),
             CanStop { servers, within_ms } => {
                 liveness.review_blank_disks(registry);
+                let stopping = servers
+                    .iter()
+                    .filter_map(|it| registry.find_server(it).ok());
+                self.upkeep
+                    .hurry_exposures(stopping.flat_map(|it| registry.volumes_on(it)));
                 return servers::blockers_of_stopping(registry, liveness, &servers, within_ms)
                     .map(Reply::Blockers);
             }
@@ -378,6 +383,9 @@ impl Manager {
         }
         if self.liveness.take_answered_check(&self.registry) {
             self.handle_answered_check();
+        }
+        if check > 0 {
+            self.upkeep.hurry_all_exposures();
         }
         // An admin who is told that all is well may replace the next disk before the next tick.
         self.liveness.review_blank_disks(&mut self.registry);

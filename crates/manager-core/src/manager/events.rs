@@ -66,6 +66,7 @@ impl Manager {
             Event::NodeRemoved { node, key } => {
                 self.wake_node(&node);
                 self.watchers.remove_node(&node);
+                self.liveness.forget_complaints(&key);
                 self.suspects.forget_accuser(&key);
             }
             Event::KeyRetired(key) => self.suspects.forget_accuser(&key),

@@ -273,6 +273,10 @@ impl Manager {
                 return Ok(Some(Reply::Number(interval.as_millis() as u64)));
             }
             NodeRequest::Accuse(accusations) => {
+                if self.liveness.note_complaints(key, &accusations) {
+                    let own = self.registry.attachments_of(&node)?.iter();
+                    (self.upkeep).attend_to(own.map(|it| self.registry.attachments[it].volume));
+                }
                 self.suspects
                     .handle_accusations(&self.registry, &self.liveness, key, &accusations);
                 return Ok(Some(Reply::Done));

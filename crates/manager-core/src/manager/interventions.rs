@@ -22,6 +22,8 @@ pub enum Intervention {
     GiveUp(ServerId),
     /// Demand a new log.
     RetireLog(VolumeId),
+    /// Demand a commit that gives up the seats of these members, whatever has been demanded before.
+    Reseat(VolumeId, Vec<ServerId>),
     /// Send the steward, whatever the holder does, unless an admin's change has yet to be recorded.
     Settle(VolumeId),
     /// Look whether the volume needs a new log or the steward.
@@ -74,13 +76,20 @@ impl Manager {
                 registry.give_up_server(server);
             }
             Intervention::RetireLog(id) if is_known(id) => registry.want_new_log(id),
+            Intervention::Reseat(id, leavers)
+                if is_known(id) && registry.volume(id).user.is_some() =>
+            {
+                registry.want_repair(id, leavers)
+            }
             Intervention::Settle(id)
                 if is_known(id) && !registry.volumes[&id].is_ahead_of_record() =>
             {
                 self.upkeep
                     .send_steward(registry, id, now, &mut self.commands);
             }
-            Intervention::RetireLog(_) | Intervention::Settle(_) => return false,
+            Intervention::RetireLog(_) | Intervention::Reseat(..) | Intervention::Settle(_) => {
+                return false;
+            }
             Intervention::Review(id) => {
                 self.upkeep.review_now(id);
                 self.review_upkeep();

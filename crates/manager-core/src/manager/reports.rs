@@ -121,6 +121,7 @@ impl Manager {
             self.heartbeats
                 .handle_report(&self.registry, &self.liveness, server, link, admission);
         self.polls.hold(link, until, Held::Heartbeat(server));
+        (self.liveness).note_records_received(server, self.heartbeats.has_sent_records(server));
         if !is_enrolled {
             self.heartbeats.queue_enrolment(server);
         }

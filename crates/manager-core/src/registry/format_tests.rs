@@ -271,6 +271,7 @@ fn volume() -> Volume {
             quota_bytes: 17,
             is_fenced: true,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: Some(Sharing {
                 keys: (1..=6).map(key).collect(),
                 takes_new_blocks: false,

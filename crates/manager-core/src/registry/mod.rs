@@ -28,6 +28,7 @@ mod keys;
 mod namesakes;
 mod nodes;
 mod relearning;
+pub(crate) mod repairs;
 mod servers;
 mod snapshots;
 mod state;
@@ -129,6 +130,7 @@ pub struct Registry {
     entropy: [u8; 32],
     /// The volumes whose readers have asked for a barrier in this term.
     barrier_books: BTreeMap<VolumeId, BarrierBook>,
+    repair_books: BTreeMap<VolumeId, repairs::RepairBook>,
 }
 
 /// There is no `DerefMut`, so the tables can be read from outside and cannot be changed.
@@ -193,6 +195,7 @@ impl Registry {
             strays: BTreeMap::new(),
             grown: BTreeSet::new(),
             barrier_books: BTreeMap::new(),
+            repair_books: BTreeMap::new(),
             unsaved_standings: BTreeSet::new(),
             state,
             key,

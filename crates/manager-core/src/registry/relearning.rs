@@ -202,6 +202,9 @@ impl Registry {
             self.state.meta.checked_term = Default::default();
         }
         entry.needs_relearning = !record.is_deleted;
+        // The state does not know which servers have returned since this log was made.
+        entry.exposed_log =
+            Some(record.log.id).filter(|_| !stonework_mutant::mutant!(adopts_unexposed));
         entry.has_unknown_grants = self.is_current();
         let old = self.state.volumes.get(&id);
         entry.has_doubtful_name =

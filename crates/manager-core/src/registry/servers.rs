@@ -225,22 +225,6 @@ impl Registry {
         }
     }
 
-    /// The server is back, and may have missed or lost some of its volumes' uncommitted writes.
-    pub(crate) fn note_absence(&mut self, server: ServerId) {
-        for id in self.volumes_on(server) {
-            self.expose(id);
-        }
-    }
-
-    /// Notes that a server may lack some of the volume's latest writes.
-    pub(crate) fn expose(&mut self, id: VolumeId) {
-        let entry = &self.state.volumes[&id];
-        if !entry.record.is_idle() && !entry.is_exposed() {
-            let log = entry.record.log.id;
-            self.state.volumes.edit(&id).exposed_log = Some(log);
-        }
-    }
-
     /// Records the first report that the server has finished the current scrub, and the first that it
     /// has finished a replaced one. It ignores any other, so a liar cannot keep the database busy.
     pub(crate) fn note_scrubbed(&mut self, id: ServerId, scrub: u64, damaged: u64) {

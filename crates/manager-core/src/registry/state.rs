@@ -223,7 +223,7 @@ pub(crate) struct VolumeEntry {
     /// The revision of the last such record that fenced a log, or of one that voided a grant, or 0.
     pub(crate) fenced_at: u64,
     /// A server has been away while the volume had this log, and may lack entries or segments that
-    /// nothing rebuilds until they are committed.
+    /// nothing rebuilds until they are [committed](super::repairs).
     pub(crate) exposed_log: Option<LogId>,
     /// The log that the holder is told to leave.
     pub(crate) retiring_log: Option<LogId>,

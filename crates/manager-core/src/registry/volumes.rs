@@ -91,6 +91,7 @@ impl Registry {
                 mode: self.mode(id),
                 barriers: self.barriers(id),
                 has_readers: self.has_readers(id),
+                repair: self.repair(id),
             },
             grant: None,
             keys: Vec::new(),
@@ -129,11 +130,12 @@ impl Registry {
             volume.user.is_none().then_some(volume.log.id),
             volume.log.lost_members,
         );
+        let repair = self.due_repair(id).map(|it| (self.meta.term, it));
         let news = (
             (volume.generation, log),
             volume.size_bytes,
             volume.limits,
-            (entry.retiring_log, self.log_to_leave(id)),
+            (entry.retiring_log, self.log_to_leave(id), repair),
             self.is_cleaning_wanted(id),
             volume.is_flattening(),
             (self.mode(id), self.has_readers(id), self.barriers(id).asked),
@@ -224,6 +226,11 @@ impl Registry {
         }
     }
 
+    /// A log can last for months, and the consent must not wake in another outage.
+    pub(crate) fn forget_salvage(&mut self, id: VolumeId) {
+        self.state.volumes.edit(&id).salvaged_log = None;
+    }
+
     /// Has the volume looked at for a record that follows from no change to its entry.
     pub(crate) fn want_record(&mut self, id: VolumeId) {
         self.events.push(Event::RecordWanted(id));
@@ -285,6 +292,7 @@ impl Registry {
         entry.note_grants(&volume);
         entry.note_snapshots(&volume);
         entry.note_contents(&volume);
+        self.note_repairs(&mut entry, &volume);
         if !is_fence
             && (entry.ended_attachments.len() < unvoided
                 || volume.grants.epoch != entry.record.grants.epoch)
@@ -309,13 +317,17 @@ impl Registry {
 
     /// Stores a volume's entry in place of any that it has, and has its record sent to whoever this
     /// one or the last names.
-    pub(super) fn put_volume(&mut self, entry: VolumeEntry) {
+    pub(super) fn put_volume(&mut self, mut entry: VolumeEntry) {
         let (id, record) = (entry.record.id, entry.record.clone());
         self.reinstate_groups_of(&record);
         let mut servers = BTreeSet::from_iter(log_members(&record));
         let mut groups = record.groups();
         let mut old_news = None;
         if let Some(old) = self.state.volumes.get(&id) {
+            // The consent names positions, which other servers may have by now.
+            entry
+                .salvaged_log
+                .take_if(|_| old.record.log.members != record.log.members);
             servers.extend(log_members(&old.record));
             groups.extend(old.record.groups());
             old_news = Some(self.news(id));

@@ -151,7 +151,7 @@ pub(crate) fn nodes_with_old_records(
 
     let mut behind = BTreeSet::new();
     for volume in volumes.into_iter().map(|it| registry.volume(it)) {
-        let mut needed = upkeep.answered_at(volume).max(volume.log.id.0);
+        let mut needed = upkeep.answered_at(volume).max(volume.log.last_seated_at());
         if groups.clone().any(|it| it.heirs.contains(&volume.id))
             && registry.all_attached(volume.id).next().is_some()
         {

@@ -73,6 +73,7 @@ pub(crate) fn create(
             quota_bytes: 0,
             is_fenced: false,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: None,
         },
         mark: Mark {

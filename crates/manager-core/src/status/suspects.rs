@@ -1,4 +1,4 @@
-//! Accusations, which are kept for the admin to read and never acted upon.
+//! Accusations, which are kept for the admin to read, and remove no server.
 //!
 //! An accuser may itself be the liar, so no accusation proves anything. A liar must also not be
 //! able to bury true accusations under false ones: each accuser has a bounded share of its own, and

@@ -1,14 +1,14 @@
-//! When many logs must be retired, only a few holders are told at a time.
+//! When many logs must be repaired or retired, only a few holders are told at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stonework_map::{Generation, LogId, VolumeId};
+use stonework_map::{Generation, VolumeId};
 
 use crate::world::*;
 
 /// Each host holds so many volumes, with a write in each log. A commit takes some tens of milliseconds.
-fn busy(servers: usize, counts: [usize; 2]) -> World {
+pub fn busy(servers: usize, counts: [usize; 2]) -> World {
     let mut world = World::new(servers);
     for host in [A, B] {
         for name in (0..counts[host]).map(|it| format!("v{host}-{it}")) {
@@ -21,22 +21,23 @@ fn busy(servers: usize, counts: [usize; 2]) -> World {
     world
 }
 
-/// The volumes whose holders have been told to leave their logs.
+/// The volumes whose holders have been told to commit.
 fn demanded(world: &World) -> BTreeSet<VolumeId> {
-    let told = (world.manager.volumes()).filter(|it| it.demands.retire.is_some());
+    let told = (world.manager.volumes())
+        .filter(|it| it.demands.retire.is_some() || it.demands.repair.is_due);
     told.map(|it| it.volume.id).collect()
 }
 
-fn logs(world: &World, prefix: &str) -> Vec<LogId> {
+fn logs(world: &World, prefix: &str) -> Vec<u64> {
     let volumes = (world.manager.volumes()).filter(|it| it.volume.name.starts_with(prefix));
-    volumes.map(|it| it.volume.log.id).collect()
+    volumes.map(|it| it.volume.log.last_seated_at()).collect()
 }
 
 fn generations(world: &World) -> Vec<Generation> {
     Vec::from_iter(world.manager.volumes().map(|it| it.volume.generation))
 }
 
-/// Runs until all these volumes have other logs. Gives the time, and the most demands that were outstanding.
+/// Runs until all these volumes have other logs or seats. Gives the time, and the most demands that were outstanding.
 fn until_retired(world: &mut World, prefix: &str) -> (Duration, usize) {
     let (old, began, mut most) = (logs(world, prefix), world.now, 0);
     world.run_until(|world| {

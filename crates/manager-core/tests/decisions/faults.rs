@@ -154,6 +154,7 @@ fn no_report_or_petition_stops_the_manager_or_another_hosts_writes() {
             lost_entries: 0,
             flattened_blocks: 0,
             barrier: None,
+            repair: Default::default(),
             after: record.view.commit,
             mark: Mark {
                 generation: record.generation,
@@ -227,6 +228,7 @@ fn a_loss_that_a_closer_reports_stays_in_the_status() {
         lost_entries: 2,
         flattened_blocks: 0,
         barrier: None,
+        repair: Default::default(),
     };
     let attachment = world.find(A, "v").unwrap().attachment;
     world

@@ -45,6 +45,7 @@ mod racks;
 mod refusals;
 mod regrouping;
 mod renaming;
+mod repairs;
 mod repeats;
 mod reports;
 mod restores;

@@ -2,6 +2,7 @@
 
 use stonework_control::Health;
 use stonework_control::message::{AdminRequest, Reply};
+use stonework_manager_core::Intervention;
 use stonework_map::LogId;
 
 use crate::world::*;
@@ -47,8 +48,9 @@ fn six_servers_go_on_with_one_down_and_its_absence_retires_nothing() {
     );
 
     world.start(0);
+    let commit = world.record("v").view.commit;
     world.wait_ok();
-    assert_ne!(log_id(&mut world), log);
+    assert!(log_id(&mut world) == log && world.record("v").view.commit > commit);
 }
 
 #[test]
@@ -76,7 +78,8 @@ fn a_holder_is_not_told_to_stop_reading_for_a_commit_that_cannot_be_made() {
     let group = world.group_of("v");
     (0..2).for_each(|index| world.kill(group[index]));
     world.run(GRACE / 2);
-    assert_eq!(world.credentials("v").demands.retire, None);
+    let demands = world.credentials("v").demands;
+    assert!(demands.retire.is_none() && !demands.repair.is_due);
     assert_eq!(
         (world.read(A, "v", 0), world.status().health),
         (Ok(2), Health::Unavailable)
@@ -180,16 +183,16 @@ fn a_deaf_holder_is_deposed_after_its_grace_and_loses_nothing() {
 }
 
 #[test]
-fn a_server_that_keeps_restarting_has_logs_retired_at_doubling_intervals() {
+fn a_server_that_keeps_restarting_has_holders_commit_at_doubling_intervals() {
     let mut world = World::with_volume(6);
-    let mut logs = Vec::new();
+    let mut commits = Vec::new();
     for _ in 0..120 {
         world.restart(0);
         world.run(SECOND / 2);
-        logs.push(log_id(&mut world));
+        commits.push(world.record("v").view.commit);
     }
-    logs.dedup();
-    assert!((5..=12).contains(&logs.len()), "{logs:?}");
+    commits.dedup();
+    assert!((5..=12).contains(&commits.len()), "{commits:?}");
     world.wait_ok();
 }
 
@@ -334,6 +337,8 @@ fn a_holder_reads_on_if_the_manager_goes_just_after_telling_it_to_leave_its_log(
     (world.servers.iter_mut()).for_each(|server| server.disk_delay = SECOND / 100);
     world.write(A, "v", 0, 4096, 2).unwrap();
     world.kill(member);
+    let retire = Intervention::RetireLog(world.record("v").id);
+    world.manager.intervene(retire, world.now);
     world.run_until(|world| world.credentials("v").demands.retire == Some(log));
     world.hosts[A].is_cut_off = true;
     world.run(SECOND);

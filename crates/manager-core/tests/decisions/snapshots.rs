@@ -532,5 +532,6 @@ fn empty_commit(record: &Volume, number: u64, afterwards: Afterwards) -> Commit 
         lost_entries: 0,
         flattened_blocks: 0,
         barrier: None,
+        repair: Default::default(),
     }
 }

@@ -208,6 +208,31 @@ fn copy_disks(world: &World, count: usize) -> Vec<Rc<Memory>> {
 }
 
 #[test]
+fn consent_to_a_salvage_ends_once_the_log_has_had_its_quorum_again() {
+    let mut world = World::with_volume(6);
+    world.kill_host(A);
+    let disks = copy_disks(&world, 2);
+    (0..2).for_each(|index| world.wipe(index));
+    world.run(2 * SECOND);
+    (0..6).for_each(|index| world.hold_stewards_requests(index));
+    salvage(&mut world, true).unwrap();
+
+    for (index, disk) in disks.into_iter().enumerate() {
+        world.kill(index);
+        world.servers[index].disk = disk;
+        world.start(index);
+    }
+    world.run(2 * SECOND);
+    (0..2).for_each(|index| world.kill(index));
+    (2..6).for_each(|index| world.deliver_late_requests(index));
+    world.run(10 * SECOND);
+    assert!(
+        !world.record("v").is_being_salvaged(),
+        "a promise is broken: Wrong: the consent for one outage gives up writes in the next"
+    );
+}
+
+#[test]
 fn a_salvage_takes_consent_and_keeps_the_writes_that_old_disks_still_have() {
     for count in 2..=6 {
         for is_shared in [false, true] {

@@ -606,6 +606,7 @@ fn first_record(code: Code) -> Volume {
             quota_bytes: 1 << 20,
             is_fenced: false,
             lost_members: Default::default(),
+            reseating: Default::default(),
             sharing: None,
         },
         mark: Mark {

@@ -137,6 +137,7 @@ impl Cluster {
                 quota_bytes: 0,
                 is_fenced: false,
                 lost_members: Default::default(),
+                reseating: Default::default(),
                 sharing: None,
             },
             mark: mark(0),

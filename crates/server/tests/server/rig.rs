@@ -203,6 +203,7 @@ impl Rig {
                 quota_bytes: 4 << 20,
                 is_fenced: false,
                 lost_members: Default::default(),
+                reseating: Default::default(),
                 sharing: None,
             },
             mark: Mark {

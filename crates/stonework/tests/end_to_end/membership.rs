@@ -48,12 +48,15 @@ impl Busy {
 
     /// Demands progress after the manager has been killed amid a drain.
     ///
-    /// A drain or a restart makes the holder change logs, and if that commit is on its way when the
-    /// manager dies, the guest waits for another (P43). Only that wait is excused. The next manager
+    /// A drain makes the holder change a seat of its log, and if that commit is on its way when the
+    /// manager dies, the guest may wait for another (P43). Only that wait is excused. The next manager
     /// must end the change, and is then killed in turn, so progress without one is always seen.
     fn await_progress_without_manager(&self) {
         let Self { load, cluster, .. } = self;
-        let new_logs = || gateway_metric(cluster, "gateway_new_logs_total");
+        let changes = || {
+            gateway_metric(cluster, "gateway_new_logs_total")
+                + gateway_metric(cluster, "gateway_seat_changes_total")
+        };
         let is_stuck_between_logs = || {
             gateway_metric(cluster, "gateway_oldest_request_seconds") > 5.0
                 && gateway_metric(cluster, "gateway_volumes_changing_logs") == 1.0
@@ -61,13 +64,13 @@ impl Busy {
 
         // Each of the test's two restarts of a server may call for a change.
         for _ in 0..2 {
-            let before = new_logs();
+            let before = changes();
             if load.await_progress_unless(is_stuck_between_logs) {
                 return;
             }
             println!("the manager died amid a change of logs");
             cluster.start(&["manager"]).unwrap();
-            eventually("the holder has its new log", || new_logs() > before);
+            eventually("the change has ended", || changes() > before);
             load.await_progress();
             assert!(!status(cluster).moves.is_empty());
             cluster.kill("manager").unwrap();

@@ -62,7 +62,7 @@ impl Committer {
     }
 
     /// A commit that changes nothing yet, at the moment when it takes its number. It must not name an
-    /// epoch, a pin or a barrier of which the user learns later, since it would lack the writes in between.
+    /// epoch, a pin, a barrier or a repair of which the user learns later, since it would lack the writes in between.
     pub fn draft(&self, number: u64, afterwards: Afterwards) -> Commit {
         let credentials = self.session().credentials();
         let groups = credentials.groups.iter();
@@ -77,6 +77,7 @@ impl Committer {
             lost_entries: 0,
             flattened_blocks: 0,
             barrier: credentials.demands.barriers.demanded(),
+            repair: credentials.demands.repair.clone(),
         }
     }
 
@@ -108,7 +109,7 @@ impl Committer {
         &self,
         mut commit: Commit,
         prepared: Prepared,
-        before_petition: impl AsyncFn(&mut Afterwards),
+        before_petition: impl AsyncFn(&mut Commit),
     ) {
         let (session, mark) = (self.session(), commit.mark);
         commit.root = prepared.root;
@@ -123,7 +124,7 @@ impl Committer {
                 let votes = changes.map(|(change, proofs)| self.catalogs.amend(change, proofs));
                 commit.catalogs = join_all(votes).await;
 
-                before_petition(&mut commit.afterwards).await;
+                before_petition(&mut commit).await;
                 stonework_mutant::mutant!(names_late_barrier => commit.barrier = session.credentials().demands.barriers.demanded());
                 let petition = Petition::Commit(Box::new(commit.clone()));
                 self.manager.insist(petition).await;

@@ -1,10 +1,12 @@
 //! What a holder may do while a commit that changes its log is in flight.
 //!
 //! **Problem.** The holder does not know whether such a commit has landed until it has the record, and nobody fences
-//! a log that its holder leaves. A write there could be left behind, and a fence check there would not notice a
-//! takeover of the next log.
+//! a server that has left the log. A write there could be left behind, and a fence check there would not notice a
+//! takeover.
 //!
-//! **Rule.** The holder begins no write once the commit has its number, and no read once it has been sent.
+//! **Rule.** From taking the commit's number, the holder counts only servers that are members either way. If the commit
+//! gives up at most f seats, the others are a quorum, and the guest goes on. If it leaves the whole log, there are
+//! none: the holder begins no write once the commit has its number, and no read once it has been sent.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -13,6 +15,7 @@ use stonework_log::FenceCheck;
 use stonework_map::{Afterwards, Commit, Log, Mark, Petition};
 use stonework_mutant::mutant;
 
+use crate::Counters;
 use crate::holder::shared::Shared;
 use crate::writing::writer::Writer;
 
@@ -32,6 +35,8 @@ pub struct LogChange {
     stage: Cell<Stage>,
     /// Whether the last attempt to leave the log found no manager.
     has_stayed: Cell<bool>,
+    /// Whether the commit in flight gives up seats.
+    has_leavers: Cell<bool>,
     fence: RefCell<FenceCheck>,
 }
 
@@ -41,6 +46,7 @@ impl LogChange {
             shared: shared.clone(),
             stage: Cell::new(Stage::Steady),
             has_stayed: Cell::new(false),
+            has_leavers: Cell::new(false),
             fence: FenceCheck::new(shared.session(), log).into(),
         }
     }
@@ -70,8 +76,14 @@ impl LogChange {
         self.departure() == Some((mark, Afterwards::Release))
     }
 
-    pub fn is_for_new_log(&self) -> bool {
-        matches!(self.departure(), Some((_, Afterwards::NewLog)))
+    pub fn has_leavers(&self) -> bool {
+        self.has_leavers.get()
+    }
+
+    /// Counts the commit in flight, which has landed.
+    pub fn count(&self, counters: &mut Counters) {
+        counters.new_logs += u64::from(matches!(self.departure(), Some((_, Afterwards::NewLog))));
+        counters.seat_changes += u64::from(self.has_leavers());
     }
 
     /// See [`FenceCheck::check`].
@@ -82,22 +94,48 @@ impl LogChange {
     /// What follows the commit that the manager demands for the sake of this log, if it demands one.
     pub fn demanded(&self, log: &Log) -> Option<Afterwards> {
         let demands = &self.shared.session().credentials().demands;
-        (demands.retire == Some(log.id)).then_some(Afterwards::NewLog)
+        let repair = demands.repair.is_due.then_some(Afterwards::Continue);
+        (demands.retire == Some(log.id))
+            .then_some(Afterwards::NewLog)
+            .or(repair)
     }
 
     /// The commit has just taken its number.
-    pub fn begin(&self, draft: &Commit) {
+    pub fn begin(&self, draft: &Commit, writer: &mut Writer) {
+        if !mutant!(late_seats) {
+            self.give_up_seats(draft, writer);
+        }
         if draft.afterwards != Afterwards::Continue {
             self.stage.set(Stage::Leaving(draft.mark, draft.afterwards));
             mutant!(stops_reading_early => self.note_petition());
         }
     }
 
+    /// Nothing takes this back before the commit has landed, since any of its petitions may land late.
+    fn give_up_seats(&self, commit: &Commit, writer: &mut Writer) {
+        let leavers = &commit.repair.leavers;
+        if leavers.is_empty() {
+            return;
+        }
+        writer.appender.do_without(leavers.clone(), commit.mark);
+        let mut stayers = writer.log().clone();
+        (stayers.members).retain(|it| !leavers.contains(&it.server) || mutant!(leaver_confirms));
+        self.check_fence_at(&stayers);
+        self.has_leavers.set(true);
+    }
+
+    fn check_fence_at(&self, log: &Log) {
+        (self.fence).replace(FenceCheck::new(self.shared.session(), log));
+    }
+
     /// The commit is about to be sent, perhaps once more.
-    pub async fn before_petition(&self, afterwards: &mut Afterwards) {
+    pub async fn before_petition(&self, commit: &mut Commit, writer: &RefCell<Writer>) {
+        if mutant!(late_seats) {
+            self.give_up_seats(commit, &mut writer.borrow_mut());
+        }
         let may_stay = matches!(self.stage.get(), Stage::Leaving(_, Afterwards::NewLog));
         if may_stay && self.should_stay().await {
-            *afterwards = Afterwards::Continue;
+            commit.afterwards = Afterwards::Continue;
             self.stage.set(Stage::Steady);
             self.shared.work.notify();
         }
@@ -129,8 +167,10 @@ impl LogChange {
         let session = self.shared.session();
         let log = &session.volume().log;
         writer.retire(number, log);
-        if !matches!(self.stage.replace(Stage::Steady), Stage::Steady) {
-            self.fence.replace(FenceCheck::new(session, log));
+        let has_left = !matches!(self.stage.replace(Stage::Steady), Stage::Steady);
+        // A read whose check waits for a silent member begins again, and can then ask a joiner.
+        if self.has_leavers.take() || has_left {
+            self.check_fence_at(log);
             self.shared.interrupt.notify();
         }
         self.shared.work.notify();

@@ -188,10 +188,11 @@ impl Holder {
         }
     }
 
-    /// Whether requests wait for an opening, or for a commit that leaves the log.
+    /// Whether requests wait for an opening, or may wait for a commit that changes the log.
     pub(crate) fn is_changing_logs(&self) -> bool {
-        let may_serve = self.state.tenure().is_some_and(|it| it.may_serve());
-        !may_serve || self.state.is_releasing.get()
+        let is_steady =
+            (self.state.tenure()).is_some_and(|it| it.may_serve() && !it.is_changing_seats());
+        !is_steady || self.state.is_releasing.get()
     }
 
     /// What has been done so far.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use stonework_map::Afterwards;
+use stonework_map::{Afterwards, Commit};
 use stonework_mutant::mutant;
 use stonework_task::{Signal, Time, first};
 
@@ -74,6 +74,10 @@ impl Tenure {
     /// Whether a request may begin.
     pub fn may_serve(&self) -> bool {
         self.is_current() && self.log_change.may_read()
+    }
+
+    pub fn is_changing_seats(&self) -> bool {
+        self.log_change.has_leavers()
     }
 
     /// Whether the generation has ended with the holder's own release.
@@ -372,7 +376,7 @@ impl Tenure {
         };
         let draft = committer.draft(number, afterwards);
         self.began_commit_at.set(Some(shared.now()));
-        self.log_change.begin(&draft);
+        self.log_change.begin(&draft, &mut self.writer.borrow_mut());
         shared.work.notify();
 
         let prepare = async {
@@ -394,17 +398,16 @@ impl Tenure {
         let parts: usize = own.map(|line| line.shape.parts()).sum();
         shared.count(|counters| counters.copied_blocks += prepared.copied_blocks);
 
-        let before_petition = async |afterwards: &mut Afterwards| {
-            self.log_change.before_petition(afterwards).await;
+        let before_petition = async |commit: &mut Commit| {
+            self.log_change.before_petition(commit, &self.writer).await;
             self.writer.borrow_mut().note_petition(number);
         };
         committer.land(draft, prepared, before_petition).await;
-        let has_new_log = self.log_change.is_for_new_log();
         shared.count(|counters| {
             counters.commits += 1;
             counters.commit_parts += parts as u64;
             counters.cleanings += u64::from(effort == Effort::Clean);
-            counters.new_logs += u64::from(has_new_log);
+            self.log_change.count(counters);
         });
         if !self.is_current() {
             return pending().await;

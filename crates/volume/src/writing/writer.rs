@@ -13,7 +13,7 @@ use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use stonework_index::Changes;
-use stonework_log::Entry;
+use stonework_log::{Appender, Entry};
 use stonework_map::{BLOCK_BYTES, Code, Generation, Log, Mark};
 use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
@@ -146,8 +146,7 @@ pub struct Writer {
     segments: Segments,
     generation: Generation,
     code: Code,
-    /// The session's record may already name another user's log.
-    log: Log,
+    pub appender: Appender,
     buffer: Buffer,
     book: LogBook,
     load: Load,
@@ -166,7 +165,7 @@ impl Writer {
             segments: segments.clone(),
             generation: volume.generation,
             code: volume.code,
-            log: volume.log.clone(),
+            appender: Appender::new(segments.session(), &volume.log),
             buffer: Buffer::default(),
             book: LogBook::new(volume.mark.number),
             load: Load::default(),
@@ -185,7 +184,7 @@ impl Writer {
     }
 
     pub fn log(&self) -> &Log {
-        &self.log
+        self.appender.log()
     }
 
     pub fn load(&self) -> Load {
@@ -344,7 +343,7 @@ impl Writer {
             payload: &payload,
             drop_through: self.book.drop_through(),
         };
-        let appended = stonework_log::append(self.segments.session(), &self.log, entry);
+        let appended = self.appender.append(entry);
         let step = self.await_step(number, appended.map(|()| Event::Appended));
         self.changes.get_mut(&number).expect("it has begun").step = Some(step);
     }
@@ -461,7 +460,7 @@ impl Writer {
         self.buffer.retire();
         self.book.retire(commit);
         self.load.frozen = Tally::default();
-        self.log = log.clone();
+        self.appender.follow(log);
     }
 
     /// Gives up, and returns each block's newest change that is not acknowledged, with all the tickets.

@@ -125,6 +125,7 @@ impl Host {
             lost_entries: 0,
             flattened_blocks: 0,
             barrier: None,
+            repair: Default::default(),
         }
     }
 

@@ -45,7 +45,13 @@ impl Records {
     }
 }
 
-/// Whether the manager has told the holder to leave its log, and has not yet recorded that it has.
+/// Whether the manager has told the holder to leave its log or some of its seats, and has not yet recorded that it has.
 pub(crate) fn is_retiring(credentials: &Credentials) -> bool {
-    credentials.demands.retire == Some(credentials.volume.log.id)
+    let demands = &credentials.demands;
+    demands.retire == Some(credentials.volume.log.id) || !demands.repair.leavers.is_empty()
+}
+
+/// Whether that is so, or the holder has been told to commit after a server's return.
+pub(crate) fn must_commit(credentials: &Credentials) -> bool {
+    is_retiring(credentials) || credentials.demands.repair.is_due
 }

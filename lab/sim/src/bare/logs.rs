@@ -84,6 +84,35 @@ pub fn close_after_an_old_disk(run: &mut Run) {
     close_without(run, run.line[2].clone());
 }
 
+/// The last sixth leaves while the holder writes, and the closer hears the joiners in its place.
+pub fn change_seats_under_writes(run: &mut Run) {
+    let holder = run.story.takeover();
+    run.change(holder);
+    run.corrupt();
+    let leavers = run.line[5].clone();
+    run.line[5] = run.other_half()[..leavers.len()].to_vec();
+    run.story.place_logs_on(run.line.concat());
+
+    let site = run.pick([Site::Amend, Site::Submit, Site::Submit, Site::Propose]);
+    let commit = run.story.hold(site, run.all());
+    run.story.reseat(leavers);
+    match run.rng.random_range(0..4) {
+        0 => {
+            run.story.step(Action::Grow);
+            run.story.step(Action::Notify);
+        }
+        1 => run.story.reseat(run.line[4].clone()),
+        _ => {}
+    }
+    let unreached = [run.line[4].clone(), run.back()].concat();
+    run.story.hold_for(holder, Site::Append, unreached);
+    run.change(holder);
+    run.maybe(Action::Kill);
+    run.story.go(commit);
+    let unheard = run.front();
+    close_without(run, unheard);
+}
+
 /// A write is interrupted by a close, and its host stays attached, so its holder may come back.
 pub fn reopen_under_a_write(run: &mut Run) {
     let holder = run.story.takeover();

@@ -23,6 +23,21 @@ fn a_guest_goes_on_when_the_manager_dies_during_a_change_of_logs() {
 }
 
 #[test]
+#[should_panic(expected = "the guest waits for a manager")]
+fn a_guest_goes_on_when_the_manager_and_another_member_die_during_a_change_of_seats() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.delay(Site::Submit, [], |story| story.reseat([5]));
+        story.step(Action::Outage);
+        story.cut_off([0]);
+
+        let write = story.write(holder, 0);
+        story.wait(60);
+        assert!(write.outcome().is_some(), "the guest waits for a manager");
+    });
+}
+
+#[test]
 #[should_panic(expected = "the standby waits for a manager")]
 fn a_standby_is_read_while_no_manager_runs_and_a_write_is_uncommitted() {
     Story::tell(|story| {

@@ -106,7 +106,8 @@ impl Liar {
             payload: &[&Payload::head(history, &body), &data],
             drop_through: 0,
         };
-        stonework_log::append(&self.session, &self.session.volume().log, entry).await;
+        let appender = stonework_log::Appender::new(&self.session, &self.session.volume().log);
+        appender.append(entry).await;
     }
 
     /// Stores one block of this byte under this number, and claims that it is `run`.

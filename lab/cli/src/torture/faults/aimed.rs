@@ -1,4 +1,4 @@
-//! Crashes in the middle of a change of logs, a commit or a close.
+//! Crashes in the middle of a change of seats, a commit or a close.
 //!
 //! Each of these takes milliseconds, so a crash at a random moment seldom strikes one. These faults
 //! provoke the step, watch the volume's record until it has begun, and then kill some of the nodes.
@@ -14,7 +14,7 @@ use stonework_map::Credentials;
 use super::{Fault, Nemesis, Undo, fault, storm, undo};
 use crate::torture::clients::{ROAMING, WIDE};
 use crate::torture::nodes::MANAGER;
-use crate::torture::records::is_retiring;
+use crate::torture::records::must_commit;
 use crate::torture::relay::Cut;
 
 /// The crash comes after this long even if the step has not been seen, as when the round has no
@@ -43,7 +43,8 @@ pub(super) fn faults() -> Vec<Fault> {
     ]
 }
 
-/// Restarts a member of a log, which the holder is then told to leave with a commit.
+/// Kills a member of a log. The holder is then told to commit: for the seat if the member stays away and
+/// another server can take it, and otherwise for the member's return.
 fn amid_log_change(nemesis: &mut Nemesis, held: Option<Held>) -> Result<Undo> {
     let (volume, holder) = pick_volume(nemesis);
     let log = nemesis.credentials(volume)?.volume.log.clone();
@@ -51,9 +52,19 @@ fn amid_log_change(nemesis: &mut Nemesis, held: Option<Held>) -> Result<Undo> {
     let mut members = nemesis.nodes.admin()?.list_servers()?;
     members.retain(|it| log.seat_of(it.id).is_some() && running.contains(&it.name));
     let member = members.choose(&mut nemesis.random);
-    nemesis.crash(vec![member.context("no member runs")?.name.clone()])?(nemesis)?;
+    let start_member = nemesis.crash(vec![member.context("no member runs")?.name.clone()])?;
+    let mut undos = vec![start_member];
+    if running
+        .iter()
+        .filter(|it| nemesis.nodes.servers().contains(it))
+        .count()
+        <= log.members.len()
+        || nemesis.random.random()
+    {
+        nemesis.heal(std::mem::take(&mut undos))?;
+    }
 
-    ambush(nemesis, volume, is_retiring)?;
+    ambush(nemesis, volume, must_commit)?;
     let cuts: Vec<Cut> = match held {
         None => Vec::new(),
         Some(Held::Petition) => vec![(holder.into(), MANAGER.into())],
@@ -69,7 +80,8 @@ fn amid_log_change(nemesis: &mut Nemesis, held: Option<Held>) -> Result<Undo> {
 
     let victims = pick_victims(nemesis, holder);
     let restart = nemesis.crash(victims)?;
-    nemesis.heal(vec![restart, release])?;
+    undos.extend([restart, release]);
+    nemesis.heal(undos)?;
     recovered(nemesis)
 }
 
