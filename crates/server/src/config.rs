@@ -252,7 +252,7 @@ pub struct Limits {
     /// A link that reads none of its responses for this long is closed.
     #[serde(deserialize_with = "units::seconds")]
     pub unread_seconds: u32,
-    /// The most threads that serve. All but the first only check and rebuild columns.
+    /// The most threads that serve. All but the first only decrypt, check and rebuild columns.
     pub threads: usize,
     /// Whether a busy host's reads and writes of segments wait for their turn, so that they do not
     /// queue at the disk ahead of quiet ones'.

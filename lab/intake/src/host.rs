@@ -51,7 +51,9 @@ impl Host {
 
     /// The server's columns of so many segments. They differ only in their names, so that they share their memory.
     pub fn seal(&self, shape: Shape, segments: u64) -> Vec<Request> {
-        let data = [Bytes::from_iter(rand::random_iter().take(shape.blocks() * BLOCK_BYTES))];
+        let data = [Bytes::from_iter(
+            rand::random_iter().take(shape.blocks() * BLOCK_BYTES),
+        )];
         let mut leaves = BTreeMap::new();
         let put = |number| {
             let segment = SegmentId {

@@ -56,7 +56,9 @@ fn answer(mut link: Connection, admitted: &Sender<()>) -> Result<()> {
                 })
             }
         }
-        link.send(&message::encode(&Response::Ok(Reply::ManagerCommands(commands))))?;
+        link.send(&message::encode(&Response::Ok(Reply::ManagerCommands(
+            commands,
+        ))))?;
     }
 }
 
@@ -73,7 +75,9 @@ pub fn records(
         key: PublicKey([position; 32]),
         address: "127.0.0.1:1".into(),
     };
-    let endpoints = [server.clone()].into_iter().chain((1..code.width() as u8).map(absent));
+    let endpoints = [server.clone()]
+        .into_iter()
+        .chain((1..code.width() as u8).map(absent));
     let since = Epoch(1);
     let group = Group {
         id: GROUP,

@@ -13,10 +13,11 @@ use std::os::fd::RawFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
-use super::buffer::{Buffer, PAGE_BYTES};
+use super::buffer::{Buffer, PAGE_BYTES, is_aligned};
 use super::files::File;
 use super::queue::Queue;
 use super::task::{Direction, Done, Task, TaskId, Transfer};
@@ -108,20 +109,45 @@ impl Disk {
         place: Place,
         bytes: usize,
     ) -> impl Future<Output = (Buffer, bool)> + use<> {
-        let done = self.transfer(lane, Direction::Read, place, Buffer::zeroed(bytes));
+        let done = self.transfer(
+            lane,
+            Direction::Read,
+            place,
+            Buffer::zeroed(bytes),
+            Vec::new(),
+        );
         async {
             let done = done.await;
             (done.buffer, done.result.is_err())
         }
     }
 
+    /// Returns the buffer.
     pub fn write(
         &self,
         lane: Lane,
         place: Place,
         buffer: Buffer,
+    ) -> impl Future<Output = io::Result<Buffer>> + use<> {
+        let done = self.transfer(lane, Direction::Write, place, buffer, Vec::new());
+        async {
+            let done = done.await;
+            done.result.map(|()| done.buffer)
+        }
+    }
+
+    /// Writes the pieces end to end in one operation. They are copied only if one is not aligned.
+    pub fn write_pieces(
+        &self,
+        lane: Lane,
+        place: Place,
+        pieces: Vec<Bytes>,
     ) -> impl Future<Output = io::Result<()>> + use<> {
-        let done = self.transfer(lane, Direction::Write, place, buffer);
+        let (buffer, pieces) = match pieces.iter().all(|piece| is_aligned(piece)) {
+            true => (Buffer::default(), pieces),
+            false => (Buffer::concat(&pieces), Vec::new()),
+        };
+        let done = self.transfer(lane, Direction::Write, place, buffer, pieces);
         async { done.await.result }
     }
 
@@ -150,35 +176,36 @@ impl Disk {
         direction: Direction,
         (file, offset): Place,
         buffer: Buffer,
+        pieces: Vec<Bytes>,
     ) -> impl Future<Output = Done> + use<> {
-        assert!(
-            buffer.len().is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64)
-        );
         let state = &mut *self.0.borrow_mut();
-        let (id, done) = state.add_waiter(if lane == Lane::Bulk { buffer.len() } else { 0 });
+        let transfer = Transfer {
+            id: state.next_id,
+            direction,
+            is_urgent: lane == Lane::Journal,
+            file,
+            offset,
+            buffer,
+            pieces,
+        };
+        let bytes = transfer.bytes();
+        assert!(bytes.is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64));
+
+        let (id, done) = state.add_waiter(if lane == Lane::Bulk { bytes } else { 0 });
         if direction == Direction::Read {
             if lane == Lane::Prompt {
                 state.reading_until = id + READING_TASKS;
             }
             state.reads.insert(id);
             state.traffic.reads += 1;
-            state.traffic.read_bytes += buffer.len() as u64;
+            state.traffic.read_bytes += bytes as u64;
         } else {
             state.traffic.writes += 1;
-            state.traffic.written_bytes += buffer.len() as u64;
+            state.traffic.written_bytes += bytes as u64;
         }
 
-        let is_urgent = lane == Lane::Journal;
-        let transfer = Transfer {
-            id,
-            direction,
-            is_urgent,
-            file,
-            offset,
-            buffer,
-        };
         if lane == Lane::Bulk {
-            state.held_back_bytes += transfer.buffer.len();
+            state.held_back_bytes += bytes;
             state.held_back.push_back(transfer);
         } else if state.fault.is_none() {
             state.queue.push(Task::Transfer(transfer));
@@ -220,8 +247,8 @@ impl Disk {
             && state.bulk_bytes < state.bulk_limit_bytes()
             && let Some(transfer) = state.held_back.pop_front()
         {
-            state.held_back_bytes -= transfer.buffer.len();
-            state.bulk_bytes += transfer.buffer.len();
+            state.held_back_bytes -= transfer.bytes();
+            state.bulk_bytes += transfer.bytes();
             state.queue.push(Task::Transfer(transfer));
         }
         state.queue.start();
@@ -280,8 +307,8 @@ impl Disk {
         self.0.borrow().traffic
     }
 
-    pub fn descriptor(&self) -> RawFd {
-        self.0.borrow().queue.as_raw_fd()
+    pub fn descriptors(&self) -> Vec<RawFd> {
+        self.0.borrow().queue.descriptors()
     }
 }
 

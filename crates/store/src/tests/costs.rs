@@ -71,6 +71,31 @@ fn a_column_is_one_write_and_one_record_and_a_leaf_is_one_read() {
 }
 
 #[test]
+fn a_lone_column_is_durable_without_a_sync_and_others_share_one() {
+    let syncs_for = |columns: u64| {
+        let rig = Rig::new();
+        rig.settle();
+        let write = |id| rig.write_parts(id, DESCRIPTOR, COLUMN, images(id, Parts::first(1)));
+        let _writes = Vec::from_iter((0..columns).map(segment).map(write));
+        let mut syncs = 0;
+        loop {
+            rig.turn();
+            if rig.disk.step_if(|task| matches!(task, Task::Transfer(_))) {
+                while rig.disk.step_if(|task| matches!(task, Task::Transfer(_))) {}
+            } else if rig.disk.step() {
+                syncs += 1;
+            } else {
+                break;
+            }
+        }
+        assert_eq!(rig.crash(true).check_parts() as u64, columns);
+        syncs
+    };
+    assert_eq!(syncs_for(1), 0);
+    assert!((1..=2).contains(&syncs_for(3)));
+}
+
+#[test]
 fn the_journals_cleaner_does_not_read_the_dead_entries_around_a_live_row() {
     let rig = Rig::new();
     rig.settle();
