@@ -130,7 +130,9 @@ static u64 now() {
 }
 
 // A change is called KIND:FILE, such as `dsync:journal`. A pattern is a part of that, or `*`.
+// A `dsync` is a `write` too.
 static bool matches(const string &pattern, const string &change) {
+    if (change.rfind("dsync:", 0) == 0 && matches(pattern, "write:" + change.substr(6))) return true;
     return pattern == "*" || change.find(pattern) != string::npos;
 }
 
