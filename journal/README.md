@@ -484,6 +484,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3340](3340-neighbouring-releases-work-together.md) | Neighbouring releases work together |
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |
+| [3421](3421-where-a-servers-time-goes.md) | Where a server's time goes, and why its journal has a tail |
+| [3422](3422-a-server-takes-bulk-data-on-its-workers.md) | A server takes bulk data on its workers, and copies it no more |
 | [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
 | [3441](3441-what-a-write-and-a-small-read-cost.md) | What a write and a small read cost |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |

@@ -123,6 +123,7 @@ pub fn records(
             is_fenced: false,
             lost_members: Default::default(),
             sharing: None,
+            reseating: Default::default(),
         },
         is_deleted: false,
         limits: Default::default(),

@@ -1,0 +1,47 @@
+# A server takes bulk data on its workers, and copies it no more
+
+## The problem
+
+P17 asks that one server take 2 GB/s, within 10% of a crash-only one. Its loop received, decrypted and copied every byte, which bounded it near 1.5 GB/s even with no disk and no checks. And [its profile](3421-where-a-servers-time-goes.md) had a few items that were plain waste.
+
+## How we measured
+
+The machine was so busy that two runs of one build differed by more than any change here. So the six servers of *one* cluster ran different variants, under the same load at the same moment. Equal variants then differed by up to 4% in 5 s.
+The figures are hundredths of a CPU-second for one server.
+
+| | the main load, 10 s | again | 64 KiB writes, 8 s |
+|---|--:|--:|--:|
+| what was kept | 249 | 259 | 326 |
+| … with a lone write synced by a thread | 268 | | |
+| … with only one check in a row on the loop | | 271 | |
+| … with slots copied | | | 333 |
+| … with all these, no loans and no spare buffers | 271 | | 347 |
+| with bulk results delivered in batches of 128 KiB; 256 KiB | 255 | 255 | 328 |
+| with frames held back while nobody waits for them | 255 | | |
+| with one frame in flight | | 260 | 324 |
+| with `O_DSYNC` on every write of slots | | 238 | |
+
+The rows for a thread's sync and for held frames also had the batches.
+
+## What was kept
+
+| change | why | its own gain |
+|---|---|---|
+| **A lone write of slots syncs itself.** | A shared sync costs a thread's wake-up and a turn, and half of all were shared with nobody. | 5% of a server's time, and half its `fdatasync` calls. A kernel thread now does that sync, and is not counted. |
+| **The loop does up to 200 µs of checks in a row.** | Handing a small column over costs about as much as checking it. | 4%, which is about the noise |
+| **A worker borrows a link's read half once a read has filled the buffer.** | Input piles up only if the loop is behind. So a light load pays no wake-up, and each loan has at least 288 KiB to show for its two. | below |
+| **Slots are written from the frame.** | A long frame now ends at a page's border, so its leaves are aligned. One `writev` puts the proof pages between them. A frame's buffer is also as long as the link's last from the start, where it used to grow and be copied. | 2% |
+| **The loop watches the ring, and no eventfd.** | An eventfd stays readable, so each completion took a second `epoll_wait`. | 17,000 to 18,000 calls a second became 12,000 to 16,000, in different runs |
+| **All trees of a column are hashed side by side.** | Their upper levels left most lanes empty. | not timed alone |
+| **Ed25519 is aws-lc's.** | | not timed alone |
+
+aws-lc takes a signature whose commitment has small order, which `verify_strict` refuses. In a rolling upgrade a liar could have made a certificate that only some nodes believe. So those points are refused by their encodings, and a test makes such a signature.
+
+## What lost
+
+The switches are in 2c44da09, on the branch `lost/server-batches`.
+
+- **Batches of bulk results.** We guessed that each of the cleaner's reads cost a send of its own. Sends fell by 7% in one run and not at all in two. Other traffic shares those packets already.
+- **Holding back frames that only free parts.** They nearly always ride with an Append anyway.
+- **`O_DSYNC` on every write of slots** looks 8% cheaper, but only moves the syncs to kernel threads that the benchmark does not count. It also flushes once for each run of slots, where a piece has 2.5.
+- **The journal's record beside the slot's write** would save a Put one round of the device. A start would have to verify the last parts, and could not tell which those are without a new record, a new format, and holding back the journal's cleaner. It was not built.
