@@ -37,6 +37,7 @@
 mod alarm;
 mod attachment;
 mod counters;
+mod crew;
 mod mailbox;
 mod mutex;
 pub mod network;

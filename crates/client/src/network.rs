@@ -1,7 +1,7 @@
 //! One thread's volumes, inside the caller's event loop.
 //!
 //! A [`Handle`](stonework_volume::Handle) does no I/O. This module gives it all that it needs: links to the servers, a way to
-//! the manager for its petitions, and other threads for its sealing.
+//! the manager for its petitions, and other threads for its sealing and its errands.
 //!
 //! **Invariant.** Every request ends exactly once, and every petition gets a verdict. The thread
 //! waits for neither.
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stonework_links::ServerLinks;
-use stonework_map::{Access, Credentials, Declined, Petition, ServerId, Suspect};
+use stonework_map::{Access, Credentials, Declined, Petition, ServerId};
 use stonework_task::{Context, Driver, PetitionId, Task, Time, first};
 use stonework_volume::{Counters, Error, Progress, Reply, Request, Resources};
 
@@ -58,8 +58,12 @@ impl NetworkBuilder {
         memory_bytes: usize,
     ) -> io::Result<Self> {
         let (mailbox, inbox) = Mailbox::new(waker.clone());
+        let mut links = ServerLinks::new(registry, uplink.key(), Instant::now())?;
+        if uplink.crew().is_some() {
+            links.keep_at_most(crate::crew::LANE_BYTES);
+        }
         Ok(Self {
-            links: ServerLinks::new(registry, uplink.key(), Instant::now())?,
+            links,
             uplink: uplink.clone(),
             waker,
             mailbox,
@@ -80,11 +84,7 @@ impl NetworkBuilder {
 
     /// Binds the network to this thread.
     pub fn build(self) -> Network {
-        let (uplink, waker) = (self.uplink.clone(), self.waker);
-        let driver = Driver::with_offload(uplink.manager_key(), rand::random(), move |job| {
-            let waker = waker.clone();
-            uplink.compute(job, || waker.wake());
-        });
+        let driver = self.uplink.driver(self.waker);
         Network {
             volumes: FxHashMap::default(),
             resources: Resources::new(driver.context(), self.memory_bytes),
@@ -272,6 +272,7 @@ impl Network {
     /// Treats exactly these servers as unreachable from now on.
     pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
         self.links.avoid(&self.driver, servers.clone());
+        self.uplink.crew().inspect(|it| it.avoid(servers.clone()));
         self.avoided = servers;
     }
 
@@ -334,20 +335,13 @@ impl Network {
     /// Takes what has arrived, advances every request, and writes each socket once.
     pub fn turn(&mut self) {
         self.receive();
-        let now = Instant::now();
+        let (now, before) = (Instant::now(), self.links.sent());
         self.links.send(&self.driver, now);
-        let before = std::mem::replace(&mut self.past_counters.messages, self.links.sent());
-        self.past_counters.batches += u64::from(before < self.links.sent());
+        let [messages, batches] = self.uplink.crew().map_or([0; 2], |it| it.take_counts());
+        self.past_counters.messages += messages + self.links.sent() - before;
+        self.past_counters.batches += batches + u64::from(before < self.links.sent());
         self.send_petitions();
-
-        while let Some(accusation) = self.driver.poll_accusation() {
-            let endpoint = match accusation.suspect {
-                Suspect::Server(server) if self.avoided.contains(&server) => continue,
-                Suspect::Server(server) => self.driver.endpoint(server),
-                Suspect::Caller(_) => None,
-            };
-            self.reporter.accuse(accusation, endpoint.as_deref(), now);
-        }
+        self.reporter.pass_on(&self.driver, &self.avoided, now);
     }
 
     /// The next request that has ended.

@@ -10,14 +10,15 @@
 //!
 //! **Invariant.** No reply depends on an accusation, so nothing waits for one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use stonework_control::ManagerClient;
-use stonework_map::{Accusation, Endpoint};
+use stonework_map::{Accusation, Endpoint, ServerId, Suspect};
+use stonework_task::Driver;
 
 use crate::mutex::lock;
 
@@ -131,6 +132,18 @@ pub struct Reporter {
 }
 
 impl Reporter {
+    /// Reports the driver's accusations, except those of servers that it was told to avoid.
+    pub(crate) fn pass_on(&mut self, driver: &Driver, avoided: &BTreeSet<ServerId>, now: Instant) {
+        while let Some(accusation) = driver.poll_accusation() {
+            let endpoint = match accusation.suspect {
+                Suspect::Server(server) if avoided.contains(&server) => continue,
+                Suspect::Server(server) => driver.endpoint(server),
+                Suspect::Caller(_) => None,
+            };
+            self.accuse(accusation, endpoint.as_deref(), now);
+        }
+    }
+
     /// `endpoint` is the suspect's, if that is a server.
     pub(crate) fn accuse(
         &mut self,

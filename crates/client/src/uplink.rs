@@ -1,12 +1,14 @@
 //! The threads beside the event loops, and a node's way to the manager.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
+use std::task::Waker;
 
 use stonework_control::ManagerClient;
 use stonework_map::{NodeKey, PublicKey};
-use stonework_task::Job;
+use stonework_task::{Driver, Staffing};
 
+use crate::crew::CrewThreads;
 use crate::mutex::lock;
 use crate::pool::Pool;
 use crate::reporter::{AccusationSender, Reporter};
@@ -22,6 +24,8 @@ const MAX_IDLE_LINKS: usize = 8;
 
 /// A host's cores belong to its guests.
 const MAX_SEALERS: usize = 8;
+const MAX_COURIERS: usize = 8;
+const MAX_KEEPERS: usize = 4;
 
 /// The threads that call the manager and seal segments, for any number of nodes. They end with the
 /// last clone.
@@ -30,25 +34,68 @@ pub struct Helpers {
     calls: Arc<Pool>,
     sealers: Arc<Pool>,
     accusations: AccusationSender,
+    staffing: Staffing,
+    /// A crew's links show one key. Only one node at a time has a crew, so that thousands need no more threads than one.
+    crew: Arc<Mutex<Weak<CrewThreads>>>,
 }
 
 impl Helpers {
     /// Starts one thread of each kind. More are added under load.
     pub fn start() -> io::Result<Self> {
-        Self::with_max_calls(MAX_CALLS)
+        Self::with_limits(MAX_CALLS, Self::useful_crew_threads())
     }
 
-    /// Like [`Self::start`], with fewer calls to the manager at once, which saves memory.
+    /// Like [`Self::start`], with a crew of at most so many threads.
+    pub fn start_with_crew(threads: usize) -> io::Result<Self> {
+        Self::with_limits(MAX_CALLS, threads)
+    }
+
+    /// Like [`Self::start`], with no crew and fewer calls to the manager at once, which saves memory.
     pub fn start_frugal() -> io::Result<Self> {
-        Self::with_max_calls(MAX_FRUGAL_CALLS)
+        Self::with_limits(MAX_FRUGAL_CALLS, 0)
     }
 
-    fn with_max_calls(max_calls: usize) -> io::Result<Self> {
+    /// The largest crew that this machine's cores can keep busy.
+    pub fn useful_crew_threads() -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (cores * 3 / 4).clamp(1, MAX_COURIERS + MAX_KEEPERS)
+    }
+
+    fn with_limits(max_calls: usize, crew_threads: usize) -> io::Result<Self> {
+        let keepers = crew_threads.div_ceil(3);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             calls: Pool::new("manager-calls", max_calls)?.into(),
             sealers: Pool::new("sealer", cores.min(MAX_SEALERS))?.into(),
             accusations: AccusationSender::start()?,
+            staffing: Staffing::of(crew_threads - keepers, keepers),
+            crew: Arc::default(),
+        })
+    }
+
+    /// A driver whose computing the sealers do. `waker` must cause a turn.
+    pub(crate) fn driver(&self, manager_key: PublicKey, waker: Waker) -> Driver {
+        let sealers = self.sealers.clone();
+        Driver::with_offload(manager_key, rand::random(), move |job| {
+            let waker = waker.clone();
+            sealers.submit(move || {
+                job();
+                waker.wake();
+            });
+        })
+    }
+
+    fn hire_crew(&self, key: &NodeKey, manager: &ManagerClient) -> Option<Arc<CrewThreads>> {
+        let mut hired = lock(&self.crew);
+        (hired.strong_count() == 0 && self.staffing.keepers > 0).then(|| {
+            let crew = Arc::new(CrewThreads::new(
+                self.staffing,
+                self,
+                key.clone(),
+                manager.clone(),
+            ));
+            *hired = Arc::downgrade(&crew);
+            crew
         })
     }
 
@@ -67,6 +114,7 @@ pub struct Uplink(Arc<Shared>);
 
 struct Shared {
     helpers: Helpers,
+    crew: Option<Arc<CrewThreads>>,
     key: NodeKey,
     /// Only ever cloned, to make a link.
     manager: ManagerClient,
@@ -78,6 +126,7 @@ impl Uplink {
     pub fn new(helpers: &Helpers, key: NodeKey, manager: ManagerClient) -> Self {
         Self(Arc::new(Shared {
             helpers: helpers.clone(),
+            crew: helpers.hire_crew(&key, &manager),
             key,
             manager,
             idle: Mutex::default(),
@@ -88,8 +137,16 @@ impl Uplink {
         &self.0.key
     }
 
-    pub(crate) fn manager_key(&self) -> PublicKey {
-        self.0.manager.manager_key()
+    pub(crate) fn crew(&self) -> Option<&CrewThreads> {
+        self.0.crew.as_deref()
+    }
+
+    /// A driver that uses the helpers, and the node's crew if it has one. `waker` must cause a turn.
+    pub(crate) fn driver(&self, waker: Waker) -> Driver {
+        let driver = (self.0.helpers).driver(self.0.manager.manager_key(), waker.clone());
+        self.crew()
+            .inspect(|it| driver.join(it.crew.clone(), waker));
+        driver
     }
 
     pub(crate) fn reporter(&self) -> Reporter {
@@ -125,13 +182,6 @@ impl Uplink {
     pub(crate) fn call_aside(&self, call: impl FnOnce(&mut ManagerClient) + Send + 'static) {
         let uplink = self.clone();
         self.0.helpers.calls.submit(move || uplink.call(call));
-    }
-
-    pub(crate) fn compute(&self, job: Job, when_done: impl FnOnce() + Send + 'static) {
-        self.0.helpers.sealers.submit(move || {
-            job();
-            when_done();
-        });
     }
 }
 

@@ -35,6 +35,10 @@ const CONNECTION_BYTES: u64 = 100 << 10;
 /// A worker's least memory: [`MIN_VOLUME_BYTES`], the columns and TLS records in flight, and the
 /// queues of servers that have stalled.
 const WORKER_BYTES: u64 = 96 << 20;
+/// What a courier or a keeper has in flight and queued. Such a thread has no volumes of its own.
+const CREW_THREAD_BYTES: u64 = 24 << 20;
+/// A worker with a crew queues this much less for slow servers.
+const RELIEF_BYTES: u64 = 32 << 20;
 /// The least that a worker's volumes share, for their caches and their unpacked writes.
 const MIN_VOLUME_BYTES: u64 = 32 << 20;
 /// A request takes up to this many times what it is charged, in buffers that are partly used or not
@@ -269,6 +273,17 @@ impl Config {
             + MIN_REQUEST_BYTES * REQUEST_OVERHEAD_FACTOR
     }
 
+    /// The couriers and keepers get what the workers no longer need, and up to an eighth of the spare memory.
+    pub(crate) fn crew_threads(&self) -> usize {
+        let affordable = (self.relief_bytes() + self.spare_bytes() / 8) / CREW_THREAD_BYTES;
+        let affordable = affordable * u64::from(self.has_ample_memory());
+        stonework_client::Helpers::useful_crew_threads().min(affordable as usize)
+    }
+
+    fn relief_bytes(&self) -> u64 {
+        self.worker_count() as u64 * RELIEF_BYTES
+    }
+
     /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
     /// sixteenth, and the volumes and the shared budget get half of the rest each.
     fn spare_bytes(&self) -> u64 {
@@ -287,7 +302,11 @@ impl Config {
 
     fn rest_bytes(&self) -> u64 {
         let connections = self.connection_limit().saturating_sub(MIN_CONNECTIONS) as u64;
-        self.spare_bytes() - self.spare_bytes() / 16 - connections * CONNECTION_BYTES
+        let crew_bytes = self.crew_threads() as u64 * CREW_THREAD_BYTES;
+        self.spare_bytes()
+            - self.spare_bytes() / 16
+            - connections * CONNECTION_BYTES
+            - crew_bytes.saturating_sub(self.relief_bytes())
     }
 
     /// The [shared budget](crate::budget) for requests and replies.

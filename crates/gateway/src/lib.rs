@@ -85,7 +85,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     });
 
     let helpers = match config.has_ample_memory() {
-        true => Helpers::start()?,
+        true => Helpers::start_with_crew(config.crew_threads())?,
         false => Helpers::start_frugal()?,
     };
     let uplink = Uplink::new(&helpers, key.clone(), manager.clone());

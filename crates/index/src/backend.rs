@@ -77,7 +77,14 @@ impl Backend for Servers {
         blocks: &'a [u16],
         priority: Priority,
     ) -> Attempt<'a, Vec<Bytes>> {
-        async move { Ok(self.segments.read(line, blocks, priority).await?.data) }.boxed_local()
+        async move {
+            Ok(self
+                .segments
+                .read_anywhere(line, blocks, priority)
+                .await?
+                .data)
+        }
+        .boxed_local()
     }
 
     fn find(&self, root: CatalogRoot, segment: SegmentId) -> Attempt<'_, Option<Line>> {

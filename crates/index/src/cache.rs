@@ -1,8 +1,7 @@
 //! The memory that all of a thread's indexes share.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
@@ -45,7 +44,7 @@ impl Key {
 
 enum Item {
     /// `None` if the page is invalid.
-    Page(Option<Rc<Page>>),
+    Page(Option<Arc<Page>>),
     /// `None` if the catalog lacks the segment.
     Line(Option<Line>),
 }
@@ -95,15 +94,15 @@ impl State {
     }
 }
 
-/// The pages that one thread keeps in memory, for all its volumes. Cheap to clone.
+/// The pages that one thread and its keeper have in memory, for all its volumes. Cheap to clone.
 #[derive(Clone)]
-pub struct PageCache(Rc<RefCell<State>>);
+pub struct PageCache(Arc<Mutex<State>>);
 
 impl PageCache {
     /// A cache that takes at most about this much memory, the volumes' deltas and censuses included.
     pub fn new(bytes: usize) -> Self {
         let lifecycle = DefaultLifecycle::default();
-        Self(Rc::new(RefCell::new(State {
+        Self(Arc::new(Mutex::new(State {
             budget_bytes: bytes,
             items: Cache::with(bytes as u64, ByMemory, FxBuildHasher, lifecycle),
             censuses: VecDeque::new(),
@@ -112,63 +111,67 @@ impl PageCache {
         })))
     }
 
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// The memory that is in use.
     pub fn used_bytes(&self) -> usize {
-        let state = self.0.borrow();
+        let state = self.state();
         state.items.weight() as usize + state.census_bytes()
     }
 
     pub(crate) fn budget_bytes(&self) -> usize {
-        self.0.borrow().budget_bytes
+        self.state().budget_bytes
     }
 
     pub(crate) fn new_lineage(&self) -> Lineage {
-        let mut state = self.0.borrow_mut();
+        let mut state = self.state();
         state.last_lineage += 1;
         Lineage(state.last_lineage)
     }
 
-    pub(crate) fn page(&self, lineage: Lineage, pointer: &Pointer) -> Option<Option<Rc<Page>>> {
-        match self.0.borrow().items.get(&Key::page(lineage, pointer))? {
+    pub(crate) fn page(&self, lineage: Lineage, pointer: &Pointer) -> Option<Option<Arc<Page>>> {
+        match self.state().items.get(&Key::page(lineage, pointer))? {
             Item::Page(page) => Some(page.clone()),
             Item::Line(_) => unreachable!("a page's key has a page"),
         }
     }
 
-    pub(crate) fn keep_page(&self, lineage: Lineage, pointer: &Pointer, page: Option<Rc<Page>>) {
-        let items = &mut self.0.borrow_mut().items;
+    pub(crate) fn keep_page(&self, lineage: Lineage, pointer: &Pointer, page: Option<Arc<Page>>) {
+        let items = &mut self.state().items;
         items.insert(Key::page(lineage, pointer), Item::Page(page));
     }
 
     pub(crate) fn forget_page(&self, lineage: Lineage, pointer: &Pointer) {
-        let items = &mut self.0.borrow_mut().items;
+        let items = &mut self.state().items;
         items.remove(&Key::page(lineage, pointer));
     }
 
     pub(crate) fn line(&self, lineage: Lineage, segment: SegmentId) -> Option<Option<Line>> {
-        match self.0.borrow().items.get(&Key::Line(lineage, segment))? {
+        match self.state().items.get(&Key::Line(lineage, segment))? {
             Item::Line(line) => Some(*line),
             Item::Page(_) => unreachable!("a line's key has a line"),
         }
     }
 
     pub(crate) fn keep_line(&self, lineage: Lineage, segment: SegmentId, line: Option<Line>) {
-        let items = &mut self.0.borrow_mut().items;
+        let items = &mut self.state().items;
         items.insert(Key::Line(lineage, segment), Item::Line(line));
     }
 
     pub(crate) fn forget_line(&self, lineage: Lineage, segment: SegmentId) {
-        let items = &mut self.0.borrow_mut().items;
+        let items = &mut self.state().items;
         items.remove(&Key::Line(lineage, segment));
     }
 
     pub(crate) fn bookmark(&self, volume: VolumeId) -> Bookmark {
-        let bookmarks = &self.0.borrow().bookmarks;
+        let bookmarks = &self.state().bookmarks;
         bookmarks.get(&volume).copied().unwrap_or_default()
     }
 
     pub(crate) fn keep_bookmark(&self, volume: VolumeId, bookmark: Bookmark) {
-        let bookmarks = &mut self.0.borrow_mut().bookmarks;
+        let bookmarks = &mut self.state().bookmarks;
         match bookmark.is_under_way() {
             true => bookmarks.insert(volume, bookmark),
             false => bookmarks.remove(&volume),
@@ -177,7 +180,7 @@ impl PageCache {
 
     /// Removes the volume's census, and returns it if it was kept for the volume's last commit.
     pub(crate) fn take_census(&self, volume: &Volume) -> Option<Census> {
-        let state = &mut *self.0.borrow_mut();
+        let state = &mut *self.state();
         let position = (state.censuses.iter()).position(|kept| kept.volume == volume.id)?;
         let kept = state.censuses.remove(position)?;
         state.resize();
@@ -186,7 +189,7 @@ impl PageCache {
 
     /// Keeps a census for the commit that follows the one with this mark and root, unless others need the room.
     pub(crate) fn keep_census(&self, volume: VolumeId, mark: Mark, root: Vec<u8>, census: Census) {
-        let state = &mut *self.0.borrow_mut();
+        let state = &mut *self.state();
         state.censuses.push_back(KeptCensus {
             bytes: census.memory_bytes() + root.len(),
             volume,

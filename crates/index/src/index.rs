@@ -1,5 +1,7 @@
 //! One process's index of one volume: lookups, and the preparing of commits.
 
+mod twin;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -33,6 +35,7 @@ use crate::{Changes, Cleaning, Found, PageCache, Prepared, Stamp, Target, Usage,
 const MAX_WHOLE_LOOKUP: u64 = 8192;
 
 /// A commit that was prepared, and is not in the record yet.
+#[derive(Clone)]
 struct Pending {
     mark: Mark,
     root: Vec<u8>,
@@ -45,6 +48,7 @@ struct Pending {
 struct State {
     session: Session,
     limits: Limits,
+    twin: std::cell::OnceCell<twin::Twin>,
     tree: RefCell<Rc<Tree>>,
     pending: RefCell<Option<Pending>>,
     progress: Cell<Progress>,
@@ -69,7 +73,7 @@ impl Index {
             catalogs: catalogs.clone(),
         };
         let limits = Limits::new(cache.budget_bytes());
-        Self::with_backend(segments.session(), Rc::new(servers), cache, limits)
+        Self::with_backend(segments.session(), Rc::new(servers), cache, limits).with_twin(segments)
     }
 
     /// An index that always shows this pin, if the session's record has it. It prepares no commit, and its
@@ -97,6 +101,7 @@ impl Index {
         Self(Rc::new(State {
             session: session.clone(),
             limits,
+            twin: Default::default(),
             tree: Rc::new(tree).into(),
             pending: Default::default(),
             progress: Default::default(),
@@ -320,6 +325,7 @@ impl Index {
     pub fn hurry(&self) {
         if self.0.haste.get() == Haste::Gentle {
             self.0.haste.set(Haste::Hasty);
+            self.tell_twin(Self::hurry);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, WeakShared};
@@ -28,7 +29,7 @@ pub(crate) const MAX_FETCHES: usize = 32;
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LAST_RETRY: Duration = Duration::from_secs(1);
 
-type Fetch = LocalBoxFuture<'static, Option<Rc<Page>>>;
+type Fetch = LocalBoxFuture<'static, Option<Arc<Page>>>;
 
 /// One commit's index. Its calls wait for as long as the servers cannot answer, which is for ever if
 /// a later commit has freed what they need.
@@ -37,6 +38,8 @@ pub(crate) struct Tree {
     pub backend: Rc<dyn Backend>,
     pub cache: PageCache,
     pub lineage: Lineage,
+    /// Lines change with each commit, of which a keeper hears later. So it shares only the pages that are valid.
+    own_lineage: Lineage,
     pub root: Root,
     /// No block below this one is inherited, as far as we can be sure.
     pub flattened_blocks: u64,
@@ -65,6 +68,7 @@ impl Tree {
             context,
             backend,
             lineage: cache.new_lineage(),
+            own_lineage: cache.new_lineage(),
             cache,
             root: Root::of(record.id, view_of(&record, pin)),
             record,
@@ -85,14 +89,15 @@ impl Tree {
         self.is_superseded.set(true);
         for line in lines {
             if line.live.is_empty() {
-                self.cache.forget_line(self.lineage, line.segment);
+                self.cache.forget_line(self.own_lineage, line.segment);
             } else {
-                (self.cache).keep_line(self.lineage, line.segment, Some(*line));
+                (self.cache).keep_line(self.own_lineage, line.segment, Some(*line));
             }
         }
         let (backend, cache) = (self.backend.clone(), self.cache.clone());
         Self {
             lineage: self.lineage,
+            own_lineage: self.own_lineage,
             flattened_blocks,
             ..Self::new(self.context.clone(), backend, cache, record, None)
         }
@@ -143,12 +148,13 @@ impl Tree {
         self.context.sleep(std::time::Duration::from_nanos(1)).await;
     }
 
-    pub fn cached_page(&self, pointer: &Pointer) -> Option<Option<Rc<Page>>> {
-        self.cache.page(self.lineage, pointer)
+    pub fn cached_page(&self, pointer: &Pointer) -> Option<Option<Arc<Page>>> {
+        (self.cache.page(self.lineage, pointer))
+            .or_else(|| self.cache.page(self.own_lineage, pointer))
     }
 
     /// The page, or `None` if it is invalid. Those who want it at the same time share one fetch.
-    pub async fn page(self: &Rc<Self>, pointer: Pointer, priority: Priority) -> Option<Rc<Page>> {
+    pub async fn page(self: &Rc<Self>, pointer: Pointer, priority: Priority) -> Option<Arc<Page>> {
         if let Some(page) = self.cached_page(&pointer) {
             return page;
         }
@@ -165,7 +171,7 @@ impl Tree {
     }
 
     pub fn cached_line(&self, segment: SegmentId) -> Option<Option<Line>> {
-        self.cache.line(self.lineage, segment)
+        self.cache.line(self.own_lineage, segment)
     }
 
     fn ancestor_of(&self, segment: SegmentId) -> Option<&Ancestor> {
@@ -192,7 +198,7 @@ impl Tree {
         let id = SegmentId { volume, ..segment };
         let line = self.retry(|| self.backend.find(catalog, id)).await;
         if !self.is_superseded.get() {
-            self.cache.keep_line(self.lineage, segment, line);
+            self.cache.keep_line(self.own_lineage, segment, line);
         }
         line
     }
@@ -284,10 +290,15 @@ pub(crate) fn is_live(line: &Line, part: u8) -> bool {
 struct Listing(Rc<Tree>, Pointer);
 
 impl Listing {
-    async fn fetch(self, priority: Priority) -> Option<Rc<Page>> {
+    async fn fetch(self, priority: Priority) -> Option<Arc<Page>> {
         let Self(tree, pointer) = &self;
-        let page = tree.read_page(*pointer, priority).await.map(Rc::new);
-        tree.cache.keep_page(tree.lineage, pointer, page.clone());
+        let page = tree.read_page(*pointer, priority).await.map(Arc::new);
+        let lineage = if page.is_some() {
+            tree.lineage
+        } else {
+            tree.own_lineage
+        };
+        tree.cache.keep_page(lineage, pointer, page.clone());
         page
     }
 }

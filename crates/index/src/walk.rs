@@ -6,6 +6,7 @@
 
 use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use stonework_map::SegmentId;
@@ -55,7 +56,7 @@ pub(crate) struct Walk<'a> {
     /// For each level, the pages that begin below this block have been shown.
     shown_below: [u64; MAX_LEVEL as usize + 1],
     /// The pages that were fetched, each with its end. A small cache may not keep them.
-    held: Vec<(u64, Pointer, Option<Rc<Page>>)>,
+    held: Vec<(u64, Pointer, Option<Arc<Page>>)>,
 }
 
 impl<'a> Walk<'a> {
@@ -190,7 +191,7 @@ impl<F: FnMut(Sight)> Pass<'_, '_, F> {
         self.emit_run(position..blocks.end, Value::Hole)
     }
 
-    fn page(&self, pointer: &Pointer) -> Option<Option<Rc<Page>>> {
+    fn page(&self, pointer: &Pointer) -> Option<Option<Arc<Page>>> {
         self.walk.tree.cached_page(pointer).or_else(|| {
             let held = self.walk.held.iter().find(|(_, held, _)| held == pointer);
             held.map(|(_, _, page)| page.clone())

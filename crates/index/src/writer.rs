@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use stonework_map::{BLOCK_BYTES, Certified, Mark, Volume};
@@ -417,7 +418,7 @@ impl<'a> Writer<'a> {
         let segment = stored.line.segment;
         for site in self.sites.drain(..) {
             let page = Page::parse(buffer[site.bytes()].into(), segment, site.level);
-            let page = Rc::new(page.expect("our own pages are well formed"));
+            let page = Arc::new(page.expect("our own pages are well formed"));
             let pointer = Pointer { segment, site };
             (self.tree.cache).keep_page(self.tree.lineage, &pointer, Some(page));
         }

@@ -66,6 +66,7 @@ pub struct ServerLinks {
     highest_id: u64,
     /// What the bulk lane has given to the driver in this turn.
     bulk_received_bytes: usize,
+    bulk_turn_bytes: usize,
 }
 
 /// At most one link to each server.
@@ -114,7 +115,18 @@ impl ServerLinks {
             sent: 0,
             highest_id: 0,
             bulk_received_bytes: 0,
+            bulk_turn_bytes: BULK_TURN_BYTES,
         })
+    }
+
+    /// Has each lane keep only so much for slow servers of what no task waits for.
+    pub fn keep_at_most(&mut self, bytes: usize) {
+        (self.lanes.iter_mut()).for_each(|lane| lane.overflow.max_unawaited_bytes = Some(bytes));
+    }
+
+    /// Has the bulk lane move more in a turn, which suits a thread that puts no requests in order.
+    pub fn take_long_turns(&mut self) {
+        self.bulk_turn_bytes = 8 * BULK_TURN_BYTES;
     }
 
     /// Takes note of an event from the poll. Returns false if it is for some other socket.
@@ -133,7 +145,7 @@ impl ServerLinks {
         while let Some(event) = self.lanes[URGENT].poll_event(&mut self.head, now) {
             self.handle_link_event(driver, event);
         }
-        while self.bulk_received_bytes < BULK_TURN_BYTES
+        while self.bulk_received_bytes < self.bulk_turn_bytes
             && let Some(event) = self.lanes[BULK].poll_event(&mut self.head, now)
         {
             if let Event::Frame { frame, .. } = &event {
@@ -158,7 +170,11 @@ impl ServerLinks {
         }
 
         self.bulk_received_bytes = 0;
-        for (lane, bytes) in self.lanes.iter_mut().zip([usize::MAX, BULK_TURN_BYTES]) {
+        for (lane, bytes) in self
+            .lanes
+            .iter_mut()
+            .zip([usize::MAX, self.bulk_turn_bytes])
+        {
             lane.routes.clear();
             lane.overflow
                 .flush(&mut lane.links, |id| driver.is_awaited(id), bytes, now);

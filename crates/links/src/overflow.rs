@@ -43,6 +43,8 @@ struct Queue {
 pub(crate) struct Overflow {
     queues: BTreeMap<LinkId, Queue>,
     uncounted_bytes: usize,
+    /// In place of [`MAX_UNAWAITED_BYTES`].
+    pub max_unawaited_bytes: Option<usize>,
 }
 
 impl Overflow {
@@ -111,7 +113,7 @@ impl Overflow {
         let mut total_bytes = 0;
         for (bytes, queue) in queues {
             total_bytes += bytes;
-            if total_bytes > MAX_UNAWAITED_BYTES {
+            if total_bytes > self.max_unawaited_bytes.unwrap_or(MAX_UNAWAITED_BYTES) {
                 queue.frames.retain(|it| is_awaited(it.request));
                 queue.bytes -= bytes;
             }

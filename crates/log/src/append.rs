@@ -76,6 +76,20 @@ impl Appender {
         (self.log, self.leavers) = (log.clone(), None);
     }
 
+    /// What makes an appender for the next entry, from the session or from a mirror on another thread. There is none
+    /// while seats are changing, or if that entry is to be timed.
+    pub fn deputy(&self) -> Option<impl FnOnce(&Session) -> Self + Send + use<>> {
+        let must_stay =
+            self.leavers.is_some() || self.laggards.is_sample_due(self.session.context());
+        let log = (!must_stay).then(|| self.log.clone())?;
+        Some(move |session: &Session| Self {
+            session: session.clone(),
+            log,
+            leavers: None,
+            laggards: Laggards::unwatched().into(),
+        })
+    }
+
     fn leavers(&self) -> Option<&Leavers> {
         let leavers = self.leavers.as_ref()?;
         mutant!(counts_leaver => return None);

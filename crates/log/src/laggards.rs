@@ -29,10 +29,22 @@ pub struct Laggards {
 }
 
 impl Laggards {
+    /// Takes no samples.
+    pub fn unwatched() -> Self {
+        Self {
+            next_sample_at: Time::MAX.into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_sample_due(&self, context: &Context) -> bool {
+        context.now() >= self.next_sample_at.get()
+    }
+
     /// The sample of an append that is sent to all members now, if one is due.
     pub fn sample(self: &Rc<Self>, context: &Context, log: &Log) -> Option<Sample> {
         let now = context.now();
-        (now >= self.next_sample_at.get()).then(|| {
+        self.is_sample_due(context).then(|| {
             self.next_sample_at.set(now + SAMPLE_INTERVAL);
             Sample {
                 laggards: self.clone(),

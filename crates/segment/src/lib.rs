@@ -3,6 +3,7 @@
 //! A segment is immutable and checks itself, so no vote is ever taken on what it holds. Liars and
 //! old disks can make a read slow or leave it without an answer, but cannot make it wrong.
 
+mod aside;
 mod gather;
 mod peers;
 mod put;
@@ -20,6 +21,7 @@ use stonework_seal::PartImage;
 use stonework_task::{Lane, Session, Unavailable, Window};
 use stonework_wire::Priority;
 
+pub use aside::Branch;
 use gather::Reader;
 use peers::Class;
 pub use peers::Peers;
@@ -56,7 +58,7 @@ impl Segments {
         Self {
             session: session.clone(),
             peers: peers.clone(),
-            space: Rc::new(Space::new(session)),
+            space: Rc::new(Space::new(session, Arc::default())),
             answers: None,
             lanes: Rc::default(),
         }
@@ -104,20 +106,13 @@ impl Segments {
 
         let claim = self.space.claim(mark, shape.parts() as u64);
         let (session, space) = (self.session.clone(), self.space.clone());
-        let peers = self.peers.clone();
+        let segments = self.clone();
         async move {
             let mut segment = claim.place().await;
             loop {
-                if let Some(certified) = put::put(
-                    &session,
-                    &peers,
-                    &space,
-                    segment,
-                    shape,
-                    prepare.clone(),
-                    priority,
-                )
-                .await
+                if let Some(certified) = segments
+                    .put_anywhere(segment, shape, &prepare, priority)
+                    .await
                 {
                     session.note_progress();
                     return certified;
@@ -140,7 +135,7 @@ impl Segments {
 
     /// Whether a member has refused a Put for its quota since the last call.
     pub fn take_refusal(&self) -> bool {
-        self.space.is_refused.take()
+        (self.space.account.is_refused).swap(false, std::sync::atomic::Ordering::Relaxed)
     }
 
     /// How far the sum of the quotas must rise, evenly, for the Puts that wait for room to go on.

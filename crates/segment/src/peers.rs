@@ -20,6 +20,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -117,7 +118,12 @@ pub(crate) enum Standing {
 pub struct Peers {
     context: Context,
     state: Rc<RefCell<State>>,
+    /// One thread may read what another has stored.
+    pub(crate) receipts: Receipts,
 }
+
+/// The servers that have signed for each of the latest descriptors.
+pub(crate) type Receipts = Arc<Mutex<VecDeque<(Digest, Vec<ServerId>)>>>;
 
 struct State {
     servers: FxHashMap<ServerId, Peer>,
@@ -127,8 +133,6 @@ struct State {
     /// It may be negative, since a hedge is paid for after it has been sent.
     credits: i64,
     credited_at: Time,
-    /// The servers that have signed for each of the latest descriptors.
-    receipts: VecDeque<(Digest, Vec<ServerId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -241,11 +245,11 @@ impl Peers {
             lateness_step: MAX_LATENESS_STEP,
             credits: MAX_CREDITS,
             credited_at: context.now(),
-            receipts: VecDeque::new(),
         };
         Self {
             context: context.clone(),
             state: Rc::new(state.into()),
+            receipts: Receipts::default(),
         }
     }
 
@@ -339,13 +343,13 @@ impl Peers {
     }
 
     pub(crate) fn note_receipts(&self, descriptor: Digest, signers: Vec<ServerId>) {
-        let receipts = &mut self.state.borrow_mut().receipts;
+        let mut receipts = self.receipts.lock().unwrap_or_else(PoisonError::into_inner);
         receipts.truncate(MAX_RECEIPTS - 1);
         receipts.push_front((descriptor, signers));
     }
 
     pub(crate) fn has_signed(&self, server: ServerId, descriptor: Digest) -> bool {
-        let receipts = &self.state.borrow().receipts;
+        let receipts = self.receipts.lock().unwrap_or_else(PoisonError::into_inner);
         (receipts.iter())
             .any(|(signed, signers)| *signed == descriptor && signers.contains(&server))
     }

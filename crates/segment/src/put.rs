@@ -1,6 +1,7 @@
 //! Storing a segment, until n − f members have signed for it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use stonework_map::{
@@ -133,7 +134,7 @@ impl Put<'_> {
                     round.reject();
                 }
                 Err(Refusal::OverQuota) => {
-                    self.space.is_refused.set(true);
+                    self.space.account.is_refused.store(true, Ordering::Relaxed);
                     full.extend(may_move.then_some(position));
                 }
                 Err(_) => {}

@@ -4,18 +4,31 @@
 //! members do. A segment counts from its start until the record has settled it, even if its Put was
 //! given up, since members may have it by then. From there on it counts through the catalogs.
 
-use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use stonework_map::{GroupId, Mark, SegmentId, Share, Volume};
 use stonework_task::Session;
 
 pub(crate) struct Space {
     session: Session,
-    counts: RefCell<Counts>,
+    pub account: Arc<Account>,
+}
+
+/// What all the threads share that store one generation's segments.
+#[derive(Default)]
+pub(crate) struct Account {
+    counts: Mutex<Counts>,
     /// Whether a member has lately refused a Put for its quota.
-    pub is_refused: Cell<bool>,
+    pub is_refused: AtomicBool,
+}
+
+impl Account {
+    fn counts(&self) -> MutexGuard<'_, Counts> {
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 #[derive(Default)]
@@ -33,11 +46,10 @@ struct Counts {
 }
 
 impl Space {
-    pub fn new(session: &Session) -> Self {
+    pub fn new(session: &Session, account: Arc<Account>) -> Self {
         Self {
             session: session.clone(),
-            counts: RefCell::default(),
-            is_refused: Cell::new(false),
+            account,
         }
     }
 
@@ -99,10 +111,10 @@ impl Space {
         }
     }
 
-    /// The counts under the session's record.
-    fn counts(&self) -> RefMut<'_, Counts> {
-        let (mut counts, credentials) = (self.counts.borrow_mut(), self.session.credentials());
-        if counts.revision != credentials.volume.revision {
+    /// The counts under the session's record, or under a newer one that another thread has.
+    fn counts(&self) -> MutexGuard<'_, Counts> {
+        let (mut counts, credentials) = (self.account.counts(), self.session.credentials());
+        if counts.revision < credentials.volume.revision {
             counts.recount(&credentials.volume);
         }
         counts
@@ -180,7 +192,7 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         if self.segment.is_none() {
-            self.space.counts.borrow_mut().waiting_parts -= self.parts;
+            self.space.account.counts().waiting_parts -= self.parts;
         }
     }
 }

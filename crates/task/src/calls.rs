@@ -143,6 +143,7 @@ fn doubled(first: Duration, times: u32, longest: Duration) -> Duration {
 }
 
 pub(crate) struct Calls {
+    first_id: u64,
     last_id: u64,
     highest_sent: u64,
     /// Boxed, since the map moves its values about with every change.
@@ -160,6 +161,7 @@ pub(crate) struct Calls {
 impl Calls {
     pub fn new(last_id: u64) -> Self {
         Self {
+            first_id: last_id + 1,
             last_id,
             highest_sent: last_id,
             waiting: BTreeMap::new(),
@@ -212,6 +214,10 @@ impl Calls {
     /// Stops waiting. What has been queued is still sent.
     pub fn cancel(&mut self, id: u64) {
         self.waiting.remove(&id);
+    }
+
+    pub fn has_sent(&self, id: u64) -> bool {
+        (self.first_id..=self.last_id).contains(&id)
     }
 
     pub fn is_waiting(&self, id: u64) -> bool {

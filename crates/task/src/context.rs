@@ -1,6 +1,6 @@
 //! What a task may do.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use stonework_map::{
 };
 
 use crate::calls::Calls;
+use crate::crew::Dispatcher;
 use crate::endpoints::Endpoints;
 use crate::timers::Timers;
 use crate::{Job, PetitionId, SendMark, Signal, Sleep, Task, Time, first};
@@ -41,6 +42,8 @@ pub(crate) struct Shared {
     pub petitions: RefCell<Petitions>,
     pub watched_at: Cell<Option<Time>>,
     pub offload: Box<dyn Fn(Job)>,
+    /// Only a driver with a crew has one.
+    pub dispatcher: OnceCell<Rc<Dispatcher>>,
 }
 
 #[derive(Default)]

@@ -1,8 +1,13 @@
 //! The tasks as a state machine, for an event loop or the simulator.
 
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
 
 use async_executor::LocalExecutor;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_map::{
@@ -12,7 +17,8 @@ use stonework_wire::{Request, Response};
 
 use crate::calls::Calls;
 use crate::context::Shared;
-use crate::{Context, Time};
+use crate::crew::Dispatcher;
+use crate::{Context, Crew, Time};
 
 /// Work for another thread, which must cause a turn when it is done.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -25,6 +31,9 @@ pub type PetitionId = u64;
 /// In each turn, its owner calls [`Driver::set_time`], passes on all the input at hand, calls
 /// [`Driver::run`], and drains every `poll_*`. Any request may be dropped, because it is sent again.
 pub struct Driver {
+    /// Waits between turns for a task that another thread wakes, and then causes a turn with the waker.
+    listener: Cell<Option<LocalBoxFuture<'static, ()>>>,
+    waker: OnceCell<Waker>,
     executor: Rc<LocalExecutor<'static>>,
     context: Context,
 }
@@ -58,11 +67,27 @@ impl Driver {
             petitions: Default::default(),
             watched_at: Default::default(),
             offload: Box::new(offload),
+            dispatcher: OnceCell::new(),
         };
         Self {
+            listener: Cell::new(None),
+            waker: OnceCell::new(),
             executor,
             context: Context(Rc::new(shared)),
         }
+    }
+
+    /// Has a new driver hand errands to this crew. `waker` must cause a turn.
+    pub fn join(&self, crew: Arc<Crew>, waker: Waker) {
+        self.connect(Dispatcher::new(crew, None), waker);
+    }
+
+    pub(crate) fn connect(&self, dispatcher: Dispatcher, waker: Waker) {
+        let shared = &self.context.0;
+        (shared.endpoints.borrow_mut()).share(dispatcher.crew.directory.clone());
+        let is_first =
+            shared.dispatcher.set(dispatcher.into()).is_ok() && self.waker.set(waker).is_ok();
+        assert!(is_first, "a driver has one crew");
     }
 
     /// The handle for tasks.
@@ -72,21 +97,38 @@ impl Driver {
 
     /// Begins a turn. Time never goes back.
     pub fn set_time(&self, now: Time) {
+        self.listener.take();
+        self.context.0.endpoints.borrow_mut().catch_up();
         self.context.0.now.set(now.max(self.context.now()));
     }
 
     /// Runs the tasks until none can go on.
     pub fn run(&self) {
         let (shared, now) = (&self.context.0, self.context.now());
+        self.listener.take();
         shared.timers.borrow_mut().fire(now);
         loop {
             while self.executor.try_tick() {}
             shared.quiet.notify();
-            if !self.executor.try_tick() {
+            if !self.executor.try_tick() && self.listen() {
                 break;
             }
         }
         shared.calls.borrow_mut().resend_overdue(now);
+    }
+
+    /// Hands other threads what the tasks have for them, and waits for theirs. Returns false if it has run a task instead.
+    fn listen(&self) -> bool {
+        let Some((dispatcher, waker)) = self.context.0.dispatcher.get().zip(self.waker.get())
+        else {
+            return true;
+        };
+        dispatcher.flush();
+        let executor = self.executor.clone();
+        let mut tick = async move { executor.tick().await }.boxed_local();
+        let is_waiting = (tick.poll_unpin(&mut std::task::Context::from_waker(waker))).is_pending();
+        self.listener.set(is_waiting.then_some(tick));
+        is_waiting
     }
 
     /// Takes a server's response, which may be anything at all.
@@ -134,6 +176,11 @@ impl Driver {
     /// The next request for a server.
     pub fn poll_request(&self) -> Option<(ServerId, Request)> {
         self.context.0.calls.borrow_mut().poll_request()
+    }
+
+    /// Whether this driver has sent a request with this id.
+    pub fn has_sent(&self, request: u64) -> bool {
+        self.context.0.calls.borrow().has_sent(request)
     }
 
     /// Whether a task still waits for the answer to the request with this id.

@@ -8,10 +8,13 @@
 //!
 //! A [`Session`] is a task's view of one volume: its newest credentials, and [`Round`]s of requests
 //! to its servers. Dropping a [`Task`] or a `Round` cancels it.
+//!
+//! Several drivers may share a [`Crew`] of other drivers, to which they hand bulky work.
 
 mod calls;
 mod confirmations;
 mod context;
+mod crew;
 mod driver;
 mod endpoints;
 mod replies;
@@ -25,6 +28,7 @@ mod window;
 pub use async_executor::Task;
 pub use confirmations::{Confirmations, SendMark};
 pub use context::Context;
+pub use crew::{Crew, Desk, Place, Site, Staffing, Station, Stay, Trip, Weight};
 pub use driver::{Driver, Job, PetitionId};
 pub use round::{Answer, Round};
 pub use session::Session;

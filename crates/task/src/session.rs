@@ -1,16 +1,19 @@
 //! One process's view of one volume.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashSet;
 use stonework_map::{
-    Cipher, Credentials, Declined, Demands, Group, Keyring, Misbehaviour, Petition, ServerId,
-    Signed, Verified, Volume, VolumeId, WrongKey,
+    Cipher, Credentials, Declined, Demands, Generation, Group, Keyring, Misbehaviour, Petition,
+    ServerId, Signed, Verified, Volume, VolumeId, WrongKey,
 };
 use stonework_wire::{Priority, Shown};
 
-use crate::{Confirmations, Context, Round, Signal};
+use crate::crew::{Board, Notes};
+use crate::{Confirmations, Context, Round, Signal, Task};
 
 struct State {
     context: Context,
@@ -27,6 +30,25 @@ struct State {
     has_progressed: Cell<bool>,
     changed: Signal,
     confirmations: Confirmations,
+    /// Made when the session first sends an errand.
+    tie: OnceCell<Tie>,
+}
+
+/// What joins a session to its mirrors on other threads.
+struct Tie {
+    board: Arc<Board>,
+    /// The version of the board that the session has.
+    seen: Cell<u64>,
+    /// Takes in what mirrors hear from servers. Only the first session has one.
+    listener: Option<Task<()>>,
+}
+
+impl Drop for Tie {
+    fn drop(&mut self) {
+        if self.listener.is_some() {
+            self.board.amend(|notes| notes.is_closed = true);
+        }
+    }
 }
 
 /// The newest credentials for a volume, and the way to its servers and its manager. Cheap to clone.
@@ -40,6 +62,23 @@ impl Session {
     /// Begins with these credentials.
     pub fn new(context: &Context, credentials: Credentials) -> Self {
         context.0.endpoints.borrow_mut().learn_all(&credentials);
+        Self::with_tie(context, credentials, OnceCell::new())
+    }
+
+    /// A session on another thread, which follows the one that has this board.
+    pub(crate) fn mirror(context: &Context, board: Arc<Board>) -> Self {
+        let (notes, version) = board.read();
+        let tie = Tie {
+            board,
+            seen: version.into(),
+            listener: None,
+        };
+        let mirror = Self::with_tie(context, (*notes.credentials).clone(), tie.into());
+        mirror.take_in(&notes);
+        mirror
+    }
+
+    fn with_tie(context: &Context, credentials: Credentials, tie: OnceCell<Tie>) -> Self {
         Self(Rc::new(State {
             context: context.clone(),
             keyring: credentials.keyring(),
@@ -51,6 +90,7 @@ impl Session {
             has_progressed: Cell::new(false),
             changed: Signal::default(),
             confirmations: Confirmations::default(),
+            tie,
         }))
     }
 
@@ -98,12 +138,16 @@ impl Session {
 
     /// Notes a step of which a close or a commit has only so many. A step that a retry repeats is none.
     pub fn note_progress(&self) {
-        self.0.has_progressed.set(true);
+        match self.0.tie.get() {
+            Some(tie) => tie.board.has_progressed.store(true, Ordering::Relaxed),
+            None => self.0.has_progressed.set(true),
+        }
     }
 
     /// Whether there has been [such a step](Self::note_progress) since the last call.
     pub fn take_progress(&self) -> bool {
-        self.0.has_progressed.take()
+        let take = |tie: &Tie| tie.board.has_progressed.swap(false, Ordering::Relaxed);
+        self.0.has_progressed.take() | self.0.tie.get().is_some_and(take)
     }
 
     /// Is notified whenever the credentials or the newest record may have changed.
@@ -157,6 +201,14 @@ impl Session {
     }
 
     fn replace_credentials(&self, merged: Credentials) {
+        if let Some(tie) = self.0.tie.get() {
+            let credentials = Arc::new(merged.clone());
+            tie.board.amend(|notes| notes.credentials = credentials);
+        }
+        self.set_credentials(merged);
+    }
+
+    fn set_credentials(&self, merged: Credentials) {
         let own = self.credentials();
         if merged.volume.revision != own.volume.revision || merged.groups != own.groups {
             self.0.shown_to.borrow_mut().clear();
@@ -180,6 +232,87 @@ impl Session {
         let demands = credentials.demands.clone();
         self.update(credentials);
         Ok(demands)
+    }
+
+    /// What the session shares with its mirrors.
+    pub(crate) fn board(&self) -> Arc<Board> {
+        let tie = self.0.tie.get_or_init(|| {
+            let board = Board::new(Notes {
+                credentials: Arc::new((*self.credentials()).clone()),
+                newest: self.newest(),
+                is_revoked: self.is_revoked(),
+                is_closed: false,
+            });
+            let (state, listened) = (Rc::downgrade(&self.0), board.clone());
+            let listener = self.context().spawn(async move {
+                loop {
+                    let changed = listened.changed.next();
+                    state.upgrade().map(Self).inspect(Self::catch_up);
+                    changed.await;
+                }
+            });
+            Tie {
+                board,
+                seen: Cell::new(0),
+                listener: Some(listener),
+            }
+        });
+        tie.board.clone()
+    }
+
+    /// Takes what has changed on the board.
+    pub(crate) fn catch_up(&self) {
+        let tie = self.0.tie.get();
+        let Some(tie) = tie.filter(|tie| tie.seen.get() != tie.board.version()) else {
+            return;
+        };
+        let (notes, version) = tie.board.read();
+        tie.seen.set(version);
+        if tie.listener.is_none() {
+            self.set_credentials((*notes.credentials).clone());
+        }
+        self.take_in(&notes);
+    }
+
+    fn take_in(&self, notes: &Notes) {
+        self.context().0.endpoints.borrow_mut().catch_up();
+        if notes.newest.revision > self.newest().revision {
+            self.0.newest.replace(notes.newest.clone());
+            self.0.changed.notify();
+        }
+        if notes.is_revoked && !self.0.is_revoked.replace(true) {
+            self.0.changed.notify();
+        }
+    }
+
+    /// Tells the tasks here and on other threads what servers have said.
+    fn pass_on(&self) {
+        self.0.changed.notify();
+        let tie = self.0.tie.get();
+        if let Some(tie) = tie.filter(|_| !stonework_mutant::mutant!(mirror_keeps_news)) {
+            tie.board.amend(|notes| {
+                notes.is_revoked |= self.is_revoked();
+                if self.newest().revision > notes.newest.revision {
+                    notes.newest = self.newest();
+                }
+            });
+        }
+    }
+
+    /// The output of the work, or `None` once the volume has left this generation. A mirror may get that record
+    /// before its errand is cancelled.
+    pub fn during<F: Future>(
+        &self,
+        generation: Generation,
+        work: F,
+    ) -> impl Future<Output = Option<F::Output>> + use<F> {
+        let session = self.clone();
+        let has_ended = async move {
+            let is_over = || session.volume().generation != generation;
+            session.changed().until(is_over).await;
+            None
+        };
+        crate::first(has_ended, futures::FutureExt::map(work, Some))
     }
 
     /// A round that has sent nothing yet.
@@ -218,7 +351,7 @@ impl Session {
         let members = servers.iter().filter_map(|&it| volume.log.seat_of(it));
         if members.count() >= volume.code.log().witnesses() {
             self.0.is_revoked.set(true);
-            self.0.changed.notify();
+            self.pass_on();
         }
     }
 
@@ -230,7 +363,7 @@ impl Session {
         match record.clone().verify(&self.context().manager_key()) {
             Ok(record) => {
                 self.0.newest.replace(record);
-                self.0.changed.notify();
+                self.pass_on();
             }
             Err(_) => self.context().accuse(server, Misbehaviour::Forgery),
         }

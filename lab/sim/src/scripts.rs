@@ -229,6 +229,13 @@ pub fn play(seed: u64) -> Result<(), Violation> {
     play_in(&mut world_of(seed), seed)
 }
 
+/// Like [`play`], but each host has couriers and keepers. The seeds of bare quorums have no hosts.
+pub fn play_with_crew(seed: u64) -> Result<(), Violation> {
+    let mut world = world_of(seed);
+    world.has_crews = true;
+    play_in(&mut world, seed)
+}
+
 /// Like [`play`], but `patch` may alter the encoding of each message that a liar sends.
 pub fn play_tampered(seed: u64, patch: impl FnMut(&mut [u8]) + 'static) -> Result<(), Violation> {
     let mut world = world_of(seed);

@@ -8,6 +8,15 @@ use crate::{Verdict, Violation, play};
 
 /// The seeds in the range that fail, in order. It stops once it has found `enough`.
 pub fn search(seeds: Range<u64>, enough: usize) -> Vec<(u64, Violation)> {
+    search_with(play, seeds, enough)
+}
+
+/// The same, for another way to play a seed.
+pub fn search_with(
+    play: fn(u64) -> Result<(), Violation>,
+    seeds: Range<u64>,
+    enough: usize,
+) -> Vec<(u64, Violation)> {
     let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
     let work = || {
         loop {

@@ -1,5 +1,6 @@
 //! One volume's segments on a group of fake servers.
 
+mod crews;
 mod fake;
 mod hedges;
 mod puts;

@@ -155,7 +155,10 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
             copied_blocks,
             ..layer.into_changes()
         };
-        committer.index.prepare(draft.mark, changes, cleaning).await
+        committer
+            .index
+            .prepare_aside(draft.mark, changes, cleaning)
+            .await
     };
     let room = first(
         committer.ask_for_lacking_room(),

@@ -1,13 +1,15 @@
 //! Making a commit, for a holder or a closer.
 
 use futures::future::join_all;
-use stonework_catalog::Catalogs;
+use stonework_catalog::{Catalogs, NodeCache};
 use stonework_index::{Index, Prepared};
 use stonework_map::{
-    Afterwards, CatalogChange, Commit, Generation, Mark, Mode, Petition, SharedRoom,
+    Afterwards, CatalogChange, Certificate, Commit, Generation, Mark, Mode, Petition, SharedRoom,
+    VotedCatalog,
 };
 use stonework_segment::Segments;
-use stonework_task::{Session, first};
+use stonework_task::{Place, Session, Weight, first};
+use stonework_wire::Priority;
 
 use crate::Resources;
 use crate::petitions::petitioner::Petitioner;
@@ -99,6 +101,32 @@ impl Committer {
         }
     }
 
+    /// Checking the votes would hold up the guests, so that is an errand.
+    async fn collect_votes(&self, change: &CatalogChange, proofs: &[Certificate]) -> VotedCatalog {
+        let weight = Weight {
+            priority: Priority::Background,
+            bytes: 0,
+            requests: self.session().volume().code.width(),
+            server: None,
+        };
+        let trip = match self.session().place(weight) {
+            Place::Here(stay) => return stay.run(self.catalogs.amend(change, proofs)).await,
+            Place::Away(trip) => trip,
+        };
+        let (generation, change, proofs) = (self.generation, change.clone(), proofs.to_vec());
+        let votes = trip.run(move |site| {
+            let catalogs = Catalogs::new(site.session(), &NodeCache::new(0));
+            (site.session()).during(
+                generation,
+                async move { catalogs.amend(&change, &proofs).await },
+            )
+        });
+        match votes.await {
+            Some(voted) => voted,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Ends when the session has the commit's record, and never if the generation ends without it.
     /// `before_petition` runs before each petition, from the first of which on the commit may land. Until
     /// then it may change what follows the commit, which no vote covers.
@@ -121,7 +149,7 @@ impl Committer {
             loop {
                 // The votes are taken anew after a refusal, since a voter may have been replaced.
                 let changes = prepared.catalogs.iter();
-                let votes = changes.map(|(change, proofs)| self.catalogs.amend(change, proofs));
+                let votes = changes.map(|(change, proofs)| self.collect_votes(change, proofs));
                 commit.catalogs = join_all(votes).await;
 
                 before_petition(&mut commit).await;

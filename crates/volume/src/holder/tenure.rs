@@ -384,7 +384,10 @@ impl Tenure {
             self.progress.until(is_stored).await;
             let mut changes = self.writer.borrow().changes_below(number);
             changes.copied_blocks = effort.copied_blocks();
-            committer.index.prepare(draft.mark, changes, cleaning).await
+            committer
+                .index
+                .prepare_aside(draft.mark, changes, cleaning)
+                .await
         };
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
         self.space.borrow_mut().note_prepared(&prepared);

@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use smallvec::SmallVec;
 use stonework_index::Found;
 use stonework_map::{BLOCK_BYTES, Grain, Line, PinId};
+use stonework_segment::{Blocks, Segments};
 use stonework_task::{Signal, Unavailable};
 use stonework_wire::Priority;
 
@@ -273,26 +274,54 @@ async fn fetch(
     wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
     let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
 
-    // A lying holder's index may give one block of a segment to several of the volume's.
-    let reads = by_segment.clone().map(|same| async {
-        let mut blocks: SmallVec<[u16; 8]> = same.iter().map(|one| one.block).collect();
-        blocks.dedup();
-        let segments = &committer.segments;
-        segments.read(&same[0].line, &blocks, Priority::Guest).await
-    });
-
     let mut rounds = 1;
-    for (same, read) in by_segment.zip(try_join_all(reads).await?) {
+    let mut take = |same: &[Wanted], read: Blocks| {
         rounds = rounds.max(read.rounds);
-        let cipher = committer.session().cipher(same[0].line.segment.volume);
-        let mut decryptor = cipher.decryptor(Grain::Block);
-        for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
-            for one in aliases {
-                items[one.item] = decryptor.apply(one.address, data.clone());
-            }
-        }
+        (same.iter().zip(read.data)).for_each(|(one, data)| items[one.item] = data);
+    };
+    let read = |same| read_plain(&committer.segments, same);
+    if by_segment.clone().count() == 1 {
+        take(wanted, read(wanted).await?);
+    } else {
+        let reads = try_join_all(by_segment.clone().map(read)).await?;
+        by_segment
+            .zip(reads)
+            .for_each(|(same, read)| take(same, read));
     }
     Ok(rounds)
+}
+
+/// An errand that gives the plain bytes for each of these ascending blocks of one segment.
+fn read_plain(
+    segments: &Segments,
+    wanted: &[Wanted],
+) -> impl Future<Output = Result<Blocks, Unavailable>> + use<> {
+    let line = *wanted[0].line;
+    let places: SmallVec<[_; 1]> = wanted.iter().map(|one| (one.block, one.address)).collect();
+    // A lying holder's index may give one block of a segment to several of the volume's.
+    let mut blocks: SmallVec<[u16; 8]> = wanted.iter().map(|one| one.block).collect();
+    blocks.dedup();
+
+    let weight = Segments::weight_of_read(&line, &blocks, Priority::Guest);
+    segments.errand(weight, move |segments| async move {
+        let Blocks { data, rounds } = segments.read(&line, &blocks, Priority::Guest).await?;
+        let mut decryptor = segments
+            .session()
+            .cipher(line.segment.volume)
+            .decryptor(Grain::Block);
+        let mut plain = Vec::with_capacity(places.len());
+        for (aliases, stored) in places.chunk_by(|a, b| a.0 == b.0).zip(data) {
+            plain.extend(
+                aliases
+                    .iter()
+                    .map(|&(_, address)| decryptor.apply(address, stored.clone())),
+            );
+        }
+        Ok(Blocks {
+            data: plain,
+            rounds,
+        })
+    })
 }
 
 /// Adds what the index says below the changes that were found, and forgets those beyond its answer.

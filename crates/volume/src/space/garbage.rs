@@ -84,7 +84,7 @@ pub(crate) async fn clean_and_release(committer: &Committer) {
             copied_blocks,
             ..Changes::default()
         };
-        let prepare = (committer.index).prepare(draft.mark, changes, cleaning);
+        let prepare = (committer.index).prepare_aside(draft.mark, changes, cleaning);
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
         let has_more = prepared.has_more;
         committer.land(draft, prepared, async |_| ()).await;

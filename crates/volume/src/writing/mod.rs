@@ -1,5 +1,6 @@
 //! A change's way from its number to the servers, and what is kept of it until the next commit.
 
+pub mod append;
 pub mod buffer;
 pub mod edges;
 pub mod entry;

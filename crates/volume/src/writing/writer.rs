@@ -13,7 +13,7 @@ use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use stonework_index::Changes;
-use stonework_log::{Appender, Entry};
+use stonework_log::Appender;
 use stonework_map::{BLOCK_BYTES, Code, Generation, Log, Mark};
 use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
@@ -22,10 +22,11 @@ use stonework_wire::Priority;
 
 use crate::holder::backlog::{Batch, Next};
 use crate::holder::log_book::{Kind, LogBook};
+use crate::writing::append::{PlainEntry, append};
 use crate::writing::buffer::Buffer;
 use crate::writing::entry::{Body, History, Payload, Placed};
 use crate::writing::extents::{Extent, Extents};
-use crate::writing::pack::{Layout, encrypt_blocks};
+use crate::writing::pack::Layout;
 use crate::writing::ticket::Ticket;
 
 /// What has been begun for one commit to cover.
@@ -323,27 +324,25 @@ impl Writer {
             ..change.history
         };
         let head = Payload::head(history, body);
-        let mut blocks = Vec::new();
-        if change.kind == Kind::Data {
-            let runs = (change.extents.iter()).map(|it| (it.blocks.start, it.data().clone()));
-            blocks = encrypt_blocks(self.segments.session().own_cipher(), runs);
-        }
-        let mut payload = vec![&head[..]];
-        payload.extend(blocks.iter().map(|run| &run[..]));
+        let runs = (change.extents.iter()).filter(|_| change.kind == Kind::Data);
+        let runs = runs
+            .map(|it| (it.blocks.start, it.data().clone()))
+            .collect();
 
         let is_late = change.kind == Kind::Pack && mutant!(late_pack_number);
         mutant!(late_write_number => let is_late = change.kind == Kind::Write);
-        let entry = Entry {
+        let entry = PlainEntry {
             number: if is_late {
                 self.book.take_number()
             } else {
                 number
             },
             kind: body.kind(),
-            payload: &payload,
+            head,
+            runs,
             drop_through: self.book.drop_through(),
         };
-        let appended = self.appender.append(entry);
+        let appended = append(self.segments.session(), &self.appender, entry);
         let step = self.await_step(number, appended.map(|()| Event::Appended));
         self.changes.get_mut(&number).expect("it has begun").step = Some(step);
     }
