@@ -44,7 +44,7 @@ The test is `a_sharer_is_not_refused_the_room_that_another_volume_can_spare`.
 
 While too few servers are up for writes, a client that has 1,024 of them in flight gets no answer to a later read on the same connection, since the gateway has stopped taking its requests.
 QEMU sends at most 16. The read lies behind those writes in one stream, so a higher limit only moves the bug, and to fail them would break P22.
-The test is `lab/reproducers/stalled_group.py deep`.
+The test is `lab/reproducers/stalled_group.py deeper`. A read that follows only writes which the gateway has taken [no longer waits](3401-a-crew-of-threads-runs-a-workers-errands.md).
 
 ## A volume that a lying host has written to the end of its quota may not open while the cluster is full
 

@@ -4,8 +4,9 @@
 Both volumes can still be read, and the second written, by the same worker. That must stay so while a client has 8 MiB
 of writes in flight to the first. The control is 7 MiB.
 
-With the argument `deep`, a read comes behind 1,024 stalled writes on their own connection. With `beside`, it comes on
-another connection, while stalled writes fill their volume's share of the gateway's memory. Only with `managed` does a manager run.
+With the argument `deep`, a read comes behind 1,024 stalled writes on their own connection, and with `deeper` behind one
+more, which the gateway does not take. With `beside`, it comes on another connection, while stalled writes fill their
+volume's share of the gateway's memory. Only with `managed` does a manager run.
 """
 
 import select
@@ -51,8 +52,8 @@ with Cluster(servers=12, capacity=[2048 * M] * 12, gateway_toml="workers = 1") a
     if ends(guest, lambda it: replies.append(it.write(M, b"B" * 4096)), 3):
         assert "managed" in sys.argv and replies == [0], replies
 
-    if "deep" in sys.argv:
-        guest.s.sendall((Nbd.head(WRITE, 2 * M, 1) + b"C") * 1024)
+    if "deep" in sys.argv or "deeper" in sys.argv:
+        guest.s.sendall((Nbd.head(WRITE, 2 * M, 1) + b"C") * (1024 if "deeper" in sys.argv else 1023))
         has_ended = ends(guest, lambda it: it.read(0, 4096))
         assert ends(reader, lambda it: it.read(0, 4096)), "the control failed"
         verdict(not has_ended, "a read waits behind its connection's stalled writes")

@@ -30,6 +30,9 @@ use crate::worker_handle::{WorkerCommand, WorkerHandle, WorkerSeed};
 /// The fewest reads that are worth two frames to each server.
 const MIN_READS_TO_SPLIT: usize = 24;
 
+/// Reads are sent before a turn's writes are sealed, unless those are so small that the extra frames would take longer.
+const MIN_BYTES_TO_OVERTAKE: u64 = 32 << 10;
+
 /// A guest that gets ENOSPC is paused, or remounts its file system read-only, so even a passing refusal
 /// is an outage. A write that finds the disks full is therefore tried again at this interval, for the
 /// configured time.
@@ -387,7 +390,12 @@ impl Worker {
             self.start(reads.drain(..reads.len() / 2));
             self.network.turn();
         }
+        let has_reads = !reads.is_empty();
         self.start(reads.drain(..));
+        let written_bytes = others.iter().map(|it| it.ticket.request.data_bytes());
+        if has_reads && written_bytes.sum::<u64>() >= MIN_BYTES_TO_OVERTAKE {
+            self.network.turn();
+        }
         self.start(others.drain(..));
         self.new_reads = reads;
         self.new_others = others;

@@ -156,6 +156,11 @@ impl Connection {
         Ok(None)
     }
 
+    /// Whether the next request is a read, or its header has yet to arrive.
+    pub fn may_be_at_read(&self) -> bool {
+        matches!(&self.phase, Phase::Transmission(it) if it.may_be_at_read(&self.input))
+    }
+
     /// Whether an [`Event::Disconnect`] is still to come, if these `later` bytes follow the input. A payload
     /// that looks like one does not count.
     pub fn will_disconnect(&self, later: &[u8]) -> bool {

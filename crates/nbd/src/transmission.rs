@@ -157,6 +157,14 @@ impl Transmission {
         Ok(Step::Emit(Event::Request { ticket, command }))
     }
 
+    pub fn may_be_at_read(&self, input: &Input) -> bool {
+        let (held, unwanted_bytes) = input.unparsed();
+        let is_between_requests =
+            self.arriving.is_none() && self.untaken_bytes == 0 && unwanted_bytes == 0;
+        let is_read = |header| parse(header).is_ok_and(|it| it.kind == CMD_READ);
+        is_between_requests && held.get(..REQUEST_BYTES).is_none_or(is_read)
+    }
+
     pub fn will_disconnect(&self, input: &Input, later: &[u8]) -> bool {
         let (held, unwanted_bytes) = input.unparsed();
         let mut rest = held.chain(later);
