@@ -16,7 +16,7 @@
 Segments are immutable and check themselves, and a log's members take entries in any order. So a read of a segment, a Put, an Append and a ballot each need only the volume's records.
 Each is the same `async` code as before. On another thread it gets a mirror of the session, a driver and links. To a server, a late or cancelled errand looks like delayed messages, which the protocol already allows, so no rule of it has changed.
 
-The fence check stays on the worker, and so does all that sharers send to their log.
+The fence check stays on the worker, and so does all that sharers send to their log. So do the few Appends that time the members, and those during a change of seats.
 
 ## What crosses between threads
 
