@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, Share, Volume};
+pub(crate) use stonework_volume::settled_quota_parts;
 use stonework_volume::{
-    committed_parts, excess_garbage_parts, live_parts, min_cleaning_parts, quota_beside_pins,
-    quota_parts, rollback_quota_parts, working_quota_parts,
+    charge_parts, cleanable_parts, committed_parts, live_parts, min_cleaning_parts,
+    quota_beside_pins, quota_parts,
 };
 
 /// Some of one server's space.
@@ -26,7 +27,7 @@ impl Needs {
     pub(crate) fn of(volume: &Volume, share: &Share) -> Self {
         // The data lies where the quota is, which on unequal disks is not evenly.
         let all_parts = quota_parts(volume);
-        let needed_parts = need(volume, live_parts(volume)).min(all_parts);
+        let needed_parts = charge(volume).min(all_parts);
         let present_parts = u128::from(share.quota_parts) * u128::from(needed_parts);
         Self {
             present_parts: present_parts.div_ceil(all_parts.max(1).into()) as u64,
@@ -35,9 +36,18 @@ impl Needs {
     }
 }
 
-/// The quota at which a holder with so many parts of live data can overwrite for ever, even after a rollback.
-pub(crate) fn need(volume: &Volume, live_parts: u64) -> u64 {
-    working_quota_parts(volume, live_parts * part_blocks(volume)).max(rollback_quota_parts(volume))
+/// The least quota for the data of the last commit.
+pub(crate) fn charge(volume: &Volume) -> u64 {
+    charge_parts(volume, live_parts(volume))
+}
+
+/// Whether a round might win any of the volume's quota back.
+pub(crate) fn has_loan(volume: &Volume) -> bool {
+    let kept_parts = match volume.is_idle() && held_parts(volume) == 0 {
+        true => 0,
+        false => settled_quota_parts(volume).saturating_sub(cleanable_parts(volume)),
+    };
+    quota_parts(volume) > kept_parts || volume.is_overcounted()
 }
 
 /// The part of the charge that trims need. A holder's do without the cleaner's reserve, so a snapshot may take
@@ -45,12 +55,15 @@ pub(crate) fn need(volume: &Volume, live_parts: u64) -> u64 {
 pub(crate) fn trim_charge(volume: &Volume, mode: Mode) -> u64 {
     let live_parts = live_parts(volume);
     match mode {
-        Mode::Shared => need(volume, live_parts),
-        _ => need(volume, live_parts) - min_cleaning_parts(live_parts) + min_cleaning_parts(0),
+        Mode::Shared => charge_parts(volume, live_parts),
+        _ => {
+            charge_parts(volume, live_parts) - min_cleaning_parts(live_parts)
+                + min_cleaning_parts(0)
+        }
     }
 }
 
-/// The need once every block has been written anew.
+/// The charge once every block has been written anew.
 pub(crate) fn full_need(volume: &Volume) -> u64 {
     quota_beside_pins(volume, volume.blocks(), volume.blocks())
 }
@@ -58,12 +71,6 @@ pub(crate) fn full_need(volume: &Volume) -> u64 {
 /// The parts of the last commit and of the pins.
 pub(crate) fn held_parts(volume: &Volume) -> u64 {
     committed_parts(volume) + volume.retained_parts()
-}
-
-/// The least quota for the last commit. Garbage takes the place of the room that is meant for it, but not
-/// that of the reserves.
-pub(crate) fn settled_quota_parts(volume: &Volume) -> u64 {
-    need(volume, live_parts(volume)) + excess_garbage_parts(volume)
 }
 
 pub(crate) fn part_blocks(volume: &Volume) -> u64 {

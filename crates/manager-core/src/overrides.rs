@@ -4,7 +4,10 @@
 //! between its steps. No promise rests on those choices, so a simulator may fix them, and the rules that
 //! are under test stay the manager's own. A manager that serves a cluster has no overrides.
 
-use stonework_map::{GroupId, ServerId, Volume};
+use stonework_map::{GroupId, Loan, LoanDemand, ServerId, Volume};
+
+use crate::needs::charge;
+use crate::registry::Registry;
 
 /// The default overrides nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,7 +35,8 @@ pub struct FixedQuota {
     pub first_parts: u64,
     /// Every wish is granted up to this.
     pub max_parts: u64,
-    /// Whether the spare quota is taken back whenever a holder's log ends. Otherwise it never is.
+    /// Whether the spare quota is taken back whenever a holder's log ends, and recalled with each fourth commit.
+    /// Otherwise it never is.
     pub is_lowered: bool,
 }
 
@@ -45,6 +49,19 @@ impl Overrides {
 }
 
 impl FixedQuota {
+    /// Takes a commit that keeps its log, and meets no recall.
+    pub(crate) fn handle_commit(self, registry: &mut Registry, next: &mut Volume, loan: &Loan) {
+        if loan.copied_parts > 0 && registry.is_current() {
+            self.grant(
+                next,
+                2 * charge(next) - next.pinned_parts().min(charge(next)),
+            );
+        }
+        if self.is_lowered && next.view.commit.is_multiple_of(4) {
+            registry.demand_of_loan(next.id, LoanDemand::Recall(0));
+        }
+    }
+
     pub(crate) fn grant(self, next: &mut Volume, wished_parts: u64) {
         let wished_parts = wished_parts.div_ceil(next.shares.len() as u64);
         for share in &mut next.shares {

@@ -909,20 +909,7 @@ impl Parts<'_> {
         for (position, joiner) in self.placer().joiners(volume, &leavers).unwrap_or_default() {
             next::reseat(&mut next, position, joiner, self.registry.meta.term);
         }
-        self.quotas
-            .handle_commit(self.registry, self.liveness, &next);
-        if next.log.id != volume.log.id {
-            let counted_on_parts = match commit.afterwards {
-                Afterwards::Share(room) if next.is_shared() => room.quota_parts,
-                _ => 0,
-            };
-            self.quotas
-                .lower(self.registry, &mut next, counted_on_parts);
-        } else if self.registry.is_current() {
-            self.quotas.top_up(self.registry, &mut next);
-        }
-        self.quotas.charge_pins(self.registry, &mut next);
-        (self.quotas).give_owed_room(self.registry, &mut next, self.liveness.now());
+        (self.quotas).handle_commit(self.registry, self.liveness, &mut next, commit);
         Some(next)
     }
 

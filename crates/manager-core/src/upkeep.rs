@@ -537,7 +537,6 @@ impl Upkeep {
             .quotas
             .is_shrinking(placer.registry, placer.liveness, volume)
             || placer.is_too_large(volume)
-            || placer.quotas.is_owed_room(id, now)
             || self.is_old_shared_log(placer, volume)
             || (self.inherited_at.get(&id)).is_some_and(|it| it.1 > volume.revision)
         {

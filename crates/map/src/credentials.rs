@@ -27,6 +27,21 @@ pub struct Demands {
     pub has_readers: bool,
     /// What the next commit is to name, and whether that commit is due.
     pub repair: Repair,
+    /// What the holder should do about its loan.
+    pub loan: LoanDemand,
+}
+
+/// What the manager wants of the part of a holder's quota that it has only borrowed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LoanDemand {
+    /// Nothing.
+    #[default]
+    None,
+    /// Commits that [return](crate::Loan::returned) parts, until the sum of the quotas is down to this. With 0
+    /// somebody waits for them, and the holder keeps only its reserves.
+    Recall(u64),
+    /// A petition for room, since the holder can have its room ahead again.
+    Offer,
 }
 
 /// [`Credentials`] as they come from the manager.

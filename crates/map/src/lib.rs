@@ -32,7 +32,7 @@ pub use ballot::{Ballot, GroupProposal, VerifiedBallot};
 pub use barrier::{Barrier, Barriers};
 pub use catalog::{CatalogChange, CatalogRoot, Line};
 pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};
-pub use credentials::{Credentials, Demands, SignedCredentials};
+pub use credentials::{Credentials, Demands, LoanDemand, SignedCredentials};
 pub use deleted::DeletedVolumes;
 pub use encryption::{Keyring, WrappedKey, WrongKey};
 pub use group::{Former, Group, Seat};
@@ -41,7 +41,7 @@ pub use ids::{
     AttachmentId, DiskId, Epoch, Generation, GroupId, Incarnation, LogId, Mark, PinId, SegmentId,
     Start, Term, VolumeId,
 };
-pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
+pub use petition::{Afterwards, Commit, Declined, Loan, Petition, VotedCatalog};
 pub use pin::{Pin, Pinned};
 pub use repair::Repair;
 pub use runs::Runs;

@@ -29,7 +29,8 @@ pub enum Petition {
     Room {
         /// The sum of the quotas that the sender needs for its new blocks, or for a close.
         quota_parts: u64,
-        /// The sum at which cleaning would be cheap. It is granted only out of plenty.
+        /// The sum at which cleaning would be cheap. It is granted only out of plenty. Without a need, the guest is in
+        /// a burst, and may borrow what is kept free for that.
         wished_parts: u64,
     },
     /// The sender needs a shared log, which an idle volume gets at once. A sender that the record names as its
@@ -88,6 +89,8 @@ pub struct Commit {
     pub barrier: Option<Barrier>,
     /// The repair that the sender knew when it took the mark.
     pub repair: Repair,
+    /// What the sender says about its quotas.
+    pub loan: Loan,
 }
 
 impl Commit {
@@ -102,6 +105,17 @@ impl Commit {
             pinned: voted.pinned,
         }
     }
+}
+
+/// What a commit's sender gives back of its quotas, and what would make more of use to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loan {
+    /// The parts by which each quota may fall. The sender has counted them as taken since it took the mark.
+    pub returned: Vec<(GroupId, u64)>,
+    /// A hint: the parts that the sender has copied for its guest's sake since its last commit.
+    pub copied_parts: u64,
+    /// A hint: the free parts with which the guest would outlast a manager's absence.
+    pub ahead_parts: u64,
 }
 
 /// What becomes of the log and its user after a commit.

@@ -133,6 +133,21 @@ impl Segments {
         self.space.free_parts()
     }
 
+    /// Counts up to so many free parts as taken, until the next commit has landed. That commit may return them.
+    pub fn set_aside(&self, parts: u64) {
+        self.space.set_aside(parts);
+    }
+
+    /// Those parts, on each group.
+    pub fn returned(&self) -> Vec<(GroupId, u64)> {
+        self.space.returned()
+    }
+
+    /// Their sum.
+    pub fn returned_parts(&self) -> u64 {
+        self.space.returned_parts()
+    }
+
     /// Whether a member has refused a Put for its quota since the last call.
     pub fn take_refusal(&self) -> bool {
         (self.space.account.is_refused).swap(false, std::sync::atomic::Ordering::Relaxed)

@@ -3,6 +3,9 @@
 //! A member refuses a Put that would pass the quota, so the holder must never count less than the
 //! members do. A segment counts from its start until the record has settled it, even if its Put was
 //! given up, since members may have it by then. From there on it counts through the catalogs.
+//!
+//! A commit may return parts of the quotas. Those count as taken from before it is sent until it has landed, so
+//! whatever is stored above it fits the lower quotas.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -10,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use stonework_map::{GroupId, Mark, SegmentId, Share, Volume};
+use stonework_mutant::mutant;
 use stonework_task::Session;
 
 pub(crate) struct Space {
@@ -43,6 +47,8 @@ struct Counts {
     counters: BTreeMap<Mark, u32>,
     /// The parts of the claims that no group has room for yet.
     waiting_parts: u64,
+    /// The parts of each quota that the commit after this one returns.
+    returned: (u64, Vec<(GroupId, u64)>),
 }
 
 impl Space {
@@ -93,6 +99,34 @@ impl Space {
         moved
     }
 
+    /// Sets up to so many free parts aside for the next commit to return, in proportion to each group's room.
+    pub fn set_aside(&self, parts: u64) {
+        let parts = parts.min(self.free_parts());
+        let (mut counts, volume) = (self.counts(), self.session.volume());
+        assert!(
+            counts.returned.1.is_empty(),
+            "one commit is in flight at a time"
+        );
+        let (mut left, mut all): (i128, i128) =
+            (parts.into(), counts.room.iter().map(|it| it.1.max(0)).sum());
+        let mut returned = Vec::new();
+        for &(group, room) in counts.room.iter().filter(|it| it.1 > 0) {
+            let own = left * room / all;
+            returned.push((group, own as u64));
+            (left, all) = (left - own, all - room);
+        }
+        counts.returned = (volume.view.commit, returned);
+        counts.recount(&volume);
+    }
+
+    pub fn returned(&self) -> Vec<(GroupId, u64)> {
+        self.counts().returned.1.clone()
+    }
+
+    pub fn returned_parts(&self) -> u64 {
+        self.counts().returned.1.iter().map(|it| it.1).sum()
+    }
+
     pub fn free_parts(&self) -> u64 {
         let counts = self.counts();
         let room: i128 = counts.room.iter().map(|&(_, room)| room.max(0)).sum();
@@ -127,11 +161,21 @@ impl Counts {
         (self.unsettled).retain(|segment, _| !volume.is_settled(segment.mark));
         self.counters.retain(|&mark, _| !volume.is_settled(mark));
 
+        if self.returned.0 != volume.view.commit {
+            self.returned.1.clear();
+        }
+
         let room = |share: &Share| {
+            let returned = self
+                .returned
+                .1
+                .iter()
+                .filter(|it| it.0 == share.group && !mutant!(uses_returned_parts));
             let unsettled = self.unsettled.iter();
             let unsettled = unsettled.filter(|(segment, _)| segment.group == share.group);
             let held = unsettled
                 .map(|(_, &parts)| parts)
+                .chain(returned.map(|it| it.1))
                 .chain([volume.held_parts(share)]);
             let held: i128 = held.map(i128::from).sum();
             (share.group, i128::from(share.quota_parts) - held)

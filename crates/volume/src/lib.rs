@@ -37,11 +37,12 @@ pub use progress::Progress;
 pub use request::{Data, Error, Reply, Request, Span};
 pub use resources::Resources;
 pub use space::charge::{
-    least_quota_parts, min_cleaning_parts, quota_beside_pins, quota_parts, rollback_quota_parts,
+    charge_parts, least_quota_parts, min_cleaning_parts, quota_beside_pins, quota_parts,
     working_quota_parts,
 };
 pub use space::garbage::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,
+    settled_quota_parts,
 };
 pub use stonework_index::{Difference, rewrite_parts};
 pub use tuning::Tuning;

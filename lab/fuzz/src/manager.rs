@@ -237,6 +237,7 @@ impl Cluster {
                 flattened_blocks: 0,
                 barrier: None,
                 repair: Default::default(),
+                loan: Default::default(),
                 afterwards: afterwards[script.below(4)],
             })),
         };

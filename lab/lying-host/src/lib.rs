@@ -338,6 +338,7 @@ impl LyingHost {
             flattened_blocks: 0,
             barrier: credentials.demands.barriers.demanded(),
             repair: credentials.demands.repair.clone(),
+            loan: Default::default(),
             after: credentials.volume.view.commit,
             mark,
             root: credentials.volume.view.root.clone(),

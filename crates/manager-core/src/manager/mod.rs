@@ -486,7 +486,7 @@ impl Manager {
     fn make_records(&mut self) {
         // A petition may call for a review, and a review for a record.
         for _ in 0..2 {
-            (self.quotas).review(&mut self.registry, self.liveness.now());
+            self.quotas.review(&mut self.registry, &self.liveness);
             if !self.registry.overrides.is_passive {
                 self.review_upkeep();
             }

@@ -4,149 +4,66 @@
 //! > and only if the charges would not fit. All other quota is a *loan*.
 //!
 //! The [charge](crate::needs) is the least quota in which the volume can be overwritten and trimmed for ever. New
-//! blocks and snapshots raise it. What a holder *needs* for those is granted while there is any room, and loans
-//! are recalled to make more. What it *wishes* for is lent only up to a [fair share](loans) of the spare space.
-//! A need for much more than the volume stores is granted too, but can be recalled as a loan can.
+//! blocks and [snapshots] raise it. What a holder *needs* for those is granted while there is any room, and whole
+//! loans are recalled in [rounds] to make more. What it *wishes* for is [lent](loans) out of the rest, and is
+//! recalled in the background if others can use it better, or if it is [surplus](surpluses). A need for much more
+//! than the volume stores is granted too, but can be recalled as a loan can.
 //!
-//! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
-//! quota falls only in a record that ends a log, when there are none. To win space back from a live
-//! holder, the manager has it clean its garbage away, and then leave its log. The steward cleans an idle volume.
+//! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a quota falls only
+//! by what a commit returns, which the holder has stopped counting on, or in a record that ends a log.
 
 mod disks;
 mod loans;
 mod promises;
+mod rounds;
+mod snapshots;
+mod surpluses;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use stonework_control::is_temporary_snapshot_name;
-use stonework_ledger::next;
-use stonework_map::{Mode, PinId, ServerId, Share, Volume, VolumeId};
+use stonework_map::{
+    Afterwards, Commit, Loan, LoanDemand, LogId, Mode, ServerId, Share, Volume, VolumeId,
+};
 use stonework_mutant::mutant;
 pub(crate) use stonework_volume::quota_parts;
-use stonework_volume::{cleanable_parts, committed_parts, live_parts, rewrite_parts};
+use stonework_volume::{charge_parts, cleanable_parts, committed_parts, live_parts};
 
 use self::disks::{FULL_MARGIN_PARTS, Purpose, is_binding};
 pub(crate) use self::disks::{
     is_full, is_nearly_full, is_out_of_room, is_outgrown, room_parts, usable_log_bytes,
     usable_parts,
 };
-use self::loans::{FIRST_WRITES_BYTES, ahead_parts, fair_parts};
-use self::promises::{Promises, cut, fits_beside_charges};
+use self::loans::{FIRST_WRITES_BYTES, Loans, TRIFLE_PARTS, Wish, ahead_parts, max_garbage_parts};
+use self::promises::{Promises, cut, take_back};
+use self::rounds::Rounds;
+pub(crate) use self::snapshots::has_room_for_snapshot;
+use self::surpluses::Surpluses;
 use crate::liveness::Liveness;
-use crate::needs::{
-    full_need, held_parts, need, parts_for, settled_quota_parts, size_parts, trim_charge,
-};
+use crate::needs::{charge, full_need, parts_for, settled_quota_parts};
 use crate::registry::{Registry, members};
+use crate::rota::Rota;
 
-/// How often idle volumes are searched for garbage, and those that could give nothing are forgiven.
+/// How often loans are reviewed, and how many at most. None is while no server is contested.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const LOANS_PER_REVIEW: usize = 64;
+
+/// How often the servers' promises are compared with their sizes, and volumes that could give nothing are forgiven.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// How long a holder may clean without gaining anything.
-const CLEANING_PATIENCE: Duration = Duration::from_secs(10);
-
-/// How long others wait for a volume that gains nothing. That is time enough to depose its holder.
-const RECLAIMING_PATIENCE: Duration = Duration::from_secs(120);
-
-/// So many volumes of one server give space back at a time, beside those that have taken this long.
-const ROUNDS_PER_SERVER: usize = 8;
-const SLOW_ROUND: Duration = Duration::from_secs(3);
-
-const QUIET_TIME: Duration = Duration::from_secs(5);
-
-/// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
-/// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
-pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
-    match volume.is_used_by(&registry.meta.manager) {
-        true => u64::MAX / 2,
-        false => 2 * full_need(volume),
-    }
-}
-
-/// One round of winning a volume's spare space back.
-struct Shrinking {
-    /// The fewest parts that its commits have had in this round, and since when.
-    fewest: Option<(u64, Instant)>,
-    began_at: Option<Instant>,
-    is_slow: bool,
-    is_overdue: bool,
-    has_had_steward: bool,
-    /// Whether a shared log has been open in this round, so that its closer knows of the demand.
-    has_been_shared: bool,
-    /// The sum of its quotas when the round began.
-    quota_parts: u64,
-}
-
-#[derive(Default)]
 pub(crate) struct Quotas {
     pub(crate) promises: Promises,
-    /// What each holder has been granted of its need since its last commit, as far as that is credible.
-    needs: BTreeMap<VolumeId, u64>,
-    /// The volumes whose spare space is wanted back.
-    shrinking: BTreeMap<VolumeId, Shrinking>,
-    /// The spare parts that each of these volumes has lately failed to give back.
-    unyielding: BTreeMap<VolumeId, u64>,
+    loans: Loans,
+    rounds: Rounds,
+    surpluses: Surpluses,
+    rota: Rota,
+    review_at: Option<Instant>,
     sweep_at: Option<Instant>,
     /// The servers that may have been promised more than they now have, and on which there is space to win.
     shrunken: BTreeSet<ServerId>,
-    /// The holders that have had to give up their room ahead, and when any volume last had to shrink.
-    stripped: BTreeSet<VolumeId>,
-    pressed_at: Option<Instant>,
-    /// The most that each volume has needed or stored since its quotas last fell.
-    peaks: BTreeMap<VolumeId, u64>,
-    /// The volumes that need less than half of that, each with the time of its last commit.
-    surplus_since: BTreeMap<VolumeId, Instant>,
-    /// The servers on which a wish lacks a quarter of its fair share, and when they are next looked at.
-    contested: BTreeSet<ServerId>,
-    contest_at: Option<Instant>,
     is_spare_space_withheld: bool,
     /// The volumes that have been refused all that they need since the last review.
     refused: BTreeSet<VolumeId>,
-}
-
-/// A snapshot makes overwrites need new space. Nobody has chosen that for one that a command has taken for
-/// itself, so the command fails rather than the guest.
-fn delete_temporary_snapshots(registry: &mut Registry, volume: VolumeId) {
-    let Some(entry) = registry.volumes.get(&volume).filter(|it| !it.is_deleted) else {
-        return;
-    };
-    let temporary = (entry.record.snapshots()).filter(|it| is_temporary_snapshot_name(&it.name));
-    for id in Vec::from_iter(temporary.filter_map(|it| registry.snapshot_named(volume, &it.name))) {
-        let snapshot = registry.subject_name(volume, Some(id));
-        tracing::warn!(
-            snapshot,
-            "deleting a temporary snapshot, since its volume has no room for writes"
-        );
-        registry.want_snapshot_deleted(volume, id);
-    }
-}
-
-/// Whether the volume has room for trims after a snapshot. That freezes the next commit, which may have all
-/// that the members store, another pack and a new index.
-pub(crate) fn has_room_for_snapshot(
-    registry: &Registry,
-    liveness: &Liveness,
-    id: VolumeId,
-) -> bool {
-    let volume = registry.volume(id);
-    let mut pinned = volume.clone();
-    next::pin(&mut pinned, PinId::default());
-    if !volume.is_idle() {
-        let uncommitted =
-            stored_parts(registry, liveness, volume).saturating_sub(held_parts(volume));
-        pinned.shares[0].pinned.parts += uncommitted + 1 + rewrite_parts(volume);
-    }
-    let charge_parts = trim_charge(&pinned, registry.mode(id));
-    !may_judge_snapshots(registry, volume)
-        || charge_parts <= quota_parts(volume)
-        || fits_beside_charges(registry, volume, charge_parts)
-        || mutant!(snapshots_take_the_reserves)
-}
-
-/// A snapshot of a volume that has stored nothing freezes nothing.
-fn may_judge_snapshots(registry: &Registry, volume: &Volume) -> bool {
-    held_parts(volume) > 0 && registry.is_current() && registry.overrides.quota.is_none()
 }
 
 /// The space is held by others, who are about to give it back.
@@ -157,19 +74,30 @@ impl Quotas {
     pub(crate) fn new(registry: &Registry) -> Self {
         let mut quotas = Self {
             promises: Promises::new(registry),
-            ..Self::default()
+            loans: Loans::new(registry),
+            rounds: Rounds::default(),
+            surpluses: Surpluses::default(),
+            rota: Rota::default(),
+            review_at: None,
+            sweep_at: None,
+            shrunken: BTreeSet::new(),
+            is_spare_space_withheld: false,
+            refused: BTreeSet::new(),
         };
         for &id in registry.kept_volumes() {
             quotas.make_way_for_new_shares(registry, registry.volume(id));
+            quotas.surpluses.handle_record(registry.volume(id));
         }
         quotas
     }
+
+    // Raising quotas.
 
     /// Raises the quotas in a volume's `next` record. It fails if none of the need can be met until others
     /// have given space back. What is free is taken at once, or their wishes would take it again.
     pub(crate) fn grant(
         &mut self,
-        registry: &Registry,
+        registry: &mut Registry,
         liveness: &Liveness,
         next: &mut Volume,
         needed_parts: u64,
@@ -180,91 +108,248 @@ impl Quotas {
             return Ok(());
         }
         let limit_parts = limit_parts(registry, next);
-        let needed_parts = needed_parts.min(limit_parts);
-        let mut granted = next.clone();
-        let is_sharing = next.log.sharing.is_some();
+        let (needed_parts, wished_parts) =
+            (needed_parts.min(limit_parts), wished_parts.min(limit_parts));
+        *next = self.grant_need(registry, next, needed_parts, wished_parts)?;
+        let credible_parts = needed_parts.min(credible_parts(registry, liveness, next));
+        (self.rounds).note_need(next.id, credible_parts.min(quota_parts(next)));
+
+        // A holder whose quota must rise is in no position to return any.
+        if self.may_lend(next.id) {
+            registry.demand_of_loan(next.id, LoanDemand::None);
+            let mut lend = |next: &mut Volume, parts, wish| {
+                let books = (&*registry, &self.promises);
+                (self.loans).lend(books, next, (needed_parts, parts), wish, liveness.now())
+            };
+            let least_parts = needed_parts.max(settled_quota_parts(next));
+            let with_ahead = least_parts + ahead_parts(registry, next, 0);
+            lend(next, wished_parts.max(with_ahead), Wish::Ahead);
+            if needed_parts == 0 && wished_parts > quota_parts(next) {
+                lend(
+                    next,
+                    wished_parts.min(charge(next) + max_garbage_parts(next)),
+                    Wish::Burst,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn grant_need(
+        &mut self,
+        registry: &Registry,
+        next: &Volume,
+        needed_parts: u64,
+        wished_parts: u64,
+    ) -> Result<Volume, Reclaiming> {
+        let (mut granted, is_sharing) = (next.clone(), next.log.sharing.is_some());
         if next.log.is_fenced {
             // A closer cannot tell how much litter takes its room, so its wish may be its need. Sharers
             // leave no litter, and what their closer asks for is mostly room for new blocks.
             let borrowed_parts = match is_sharing {
                 true if committed_parts(next) == 0 => 0,
                 true => needed_parts.min(settled_quota_parts(next) + 2),
-                false => wished_parts.min(limit_parts).max(needed_parts),
+                false => wished_parts.max(needed_parts),
             };
             // Any host can pose as a closer, and even a correct one would go on holding what it got.
             let purpose = match next.is_used_by(&registry.meta.manager) {
                 true => Purpose::Close,
                 false => Purpose::Need,
             };
-            self.promises
-                .raise(registry, &mut granted, borrowed_parts, purpose);
+            (self.promises).raise(registry, &mut granted, borrowed_parts, purpose);
         }
-        let short = self
-            .promises
-            .raise(registry, &mut granted, needed_parts, Purpose::Need);
+        let short = (self.promises).raise(registry, &mut granted, needed_parts, Purpose::Need);
+        let is_reclaiming = self.reclaim(registry, &short, Some(next.id));
+
         // No sharer can read while a close waits.
         let may_wait = next.is_shared() || !is_sharing && registry.mode(next.id) == Mode::Sole;
-        if self.reclaim(registry, &short, Some(next.id))
-            && granted.shares == next.shares
-            && may_wait
-        {
-            return Err(Reclaiming);
-        }
-        if !short.is_empty() && granted.shares == next.shares && may_wait && !next.log.is_fenced {
-            self.refused.insert(next.id);
-        }
-        let credible_parts = needed_parts.min(credible_parts(registry, liveness, next));
-        (self.needs).insert(next.id, credible_parts.min(quota_parts(&granted)));
-
-        let least_parts = needed_parts.max(need(next, live_parts(next)));
-        let wished_parts = wished_parts
-            .min(limit_parts)
-            .max(least_parts + ahead_parts(registry, next));
-        self.grant_wish(registry, &mut granted, needed_parts, wished_parts);
-        *next = granted;
-        Ok(())
-    }
-
-    /// Raises the quotas to what the volume's data needs, as far as there is room.
-    pub(crate) fn restore_reserves(&self, registry: &Registry, next: &mut Volume) {
-        if registry.is_current() {
-            self.promises
-                .raise(registry, next, self.least_parts(next), Purpose::Need);
-        }
-    }
-
-    /// Raises the quotas in a record that adds pins, since those freeze the garbage and the index that the
-    /// reserves had room for. A snapshot that would leave no room for trims is called off, before anybody is
-    /// told that it is taken. [`has_room_for_snapshot`] has refused nearly all such.
-    pub(crate) fn charge_pins(&mut self, registry: &mut Registry, next: &mut Volume) {
-        let volume = registry.volume(next.id);
-        let added = (next.pins.iter()).filter(|pin| volume.pins.iter().all(|it| it.id != pin.id));
-        let added = Vec::from_iter(added.map(|it| it.id));
-        if added.is_empty() || !may_judge_snapshots(registry, next) {
-            return;
-        }
-
-        let charge_parts = trim_charge(next, registry.mode(next.id));
-        let short = (self.promises).raise(registry, next, charge_parts, Purpose::Need);
-        if short.is_empty() || fits_beside_charges(registry, volume, charge_parts) {
-            self.reclaim(registry, &short, Some(next.id));
-            return;
-        }
-        mutant!(snapshots_take_the_reserves => return);
-        for id in added {
-            if !registry.volumes[&next.id].deleted_snapshots.contains(&id) {
-                let volume = &registry.volumes[&next.id].name;
-                tracing::warn!(
-                    volume,
-                    "calling a snapshot off, since the disks have filled"
-                );
-                registry.want_snapshot_deleted(next.id, id);
+        if !short.is_empty() && granted.shares == next.shares && may_wait {
+            if is_reclaiming {
+                return Err(Reclaiming);
+            } else if !next.log.is_fenced {
+                self.refused.insert(next.id);
             }
         }
+        Ok(granted)
     }
 
-    /// On small disks a volume's room ahead may take most of the servers that its new groups have in common with
-    /// its old ones. Those groups would starve, so the volume gives its spare space back, and asks anew.
+    fn may_lend(&self, volume: VolumeId) -> bool {
+        !self.is_spare_space_withheld && !self.rounds.has(volume)
+    }
+
+    /// While a rebuild waits for the space that is being reclaimed, no wish may take it.
+    pub(crate) fn withhold_spare_space(&mut self, is_withheld: bool) {
+        self.is_spare_space_withheld = is_withheld;
+    }
+
+    /// Raises the quotas to the volume's charge, as far as there is room.
+    pub(crate) fn restore_reserves(&self, registry: &Registry, next: &mut Volume) {
+        if registry.is_current() {
+            let least_parts = self.rounds.least_parts(next);
+            (self.promises).raise(registry, next, least_parts, Purpose::Need);
+        }
+    }
+
+    /// Raises the quotas in a record that adds pins.
+    pub(crate) fn charge_pins(&mut self, registry: &mut Registry, next: &mut Volume) {
+        let short = snapshots::charge_pins(registry, &self.promises, next);
+        self.reclaim(registry, &short, Some(next.id));
+    }
+
+    // Commits.
+
+    /// Sets the quotas in a commit's record, before it is proposed.
+    pub(crate) fn handle_commit(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        next: &mut Volume,
+        commit: &Commit,
+    ) {
+        let has_new_log = next.log.id == LogId(next.revision);
+        self.rounds.forget_need(next.id);
+        if registry.overrides.quota.is_none() {
+            self.surpluses.handle_commit(registry, liveness, next);
+            if commit.loan.copied_parts > 0 {
+                (self.loans).note_copies(registry, next, commit.loan.copied_parts);
+            }
+        }
+
+        if has_new_log {
+            let counted_on_parts = match commit.afterwards {
+                Afterwards::Share(room) if next.is_shared() => room.quota_parts,
+                _ => 0,
+            };
+            self.lower(registry, next, counted_on_parts);
+        } else if let LoanDemand::Recall(level_parts) = registry.loan_demand(next.id) {
+            self.take_returned(registry, next, &commit.loan, level_parts);
+        } else if let Some(fixed) = registry.overrides.quota {
+            fixed.handle_commit(registry, next, &commit.loan);
+        } else if registry.is_current() {
+            self.top_up(registry, next, &commit.loan, liveness.now());
+        }
+        self.charge_pins(registry, next);
+    }
+
+    /// Lowers the quotas by what the commit returns, and ends the recall if that was enough.
+    fn take_returned(
+        &mut self,
+        registry: &mut Registry,
+        next: &mut Volume,
+        loan: &Loan,
+        level_parts: u64,
+    ) {
+        let kept_parts = self.rounds.least_parts(next).max(level_parts);
+        mutant!(takes_back_the_charge => let kept_parts = 0);
+        take_back(next, &loan.returned, kept_parts);
+
+        let is_over = if self.rounds.has(next.id) {
+            let has_cleaned = self.rounds.has_cleaned(registry, next) || cleanable_parts(next) == 0;
+            has_cleaned && !next.is_overcounted() && !self.rounds.can_yield(next)
+        } else {
+            // The volume may have earned its loan again meanwhile.
+            let is_earned = || {
+                loan.copied_parts > 0 && quota_parts(next) <= self.loans.fair_parts(registry, next)
+            };
+            quota_parts(next) <= level_parts.max(charge(next)) + TRIFLE_PARTS / 2
+                || level_parts == 0
+                || is_earned()
+        };
+        if is_over {
+            self.rounds.end(next);
+            self.surpluses.forget_peak(next.id);
+            registry.demand_of_loan(next.id, LoanDemand::None);
+        }
+    }
+
+    /// Lends the holder room ahead of what it stores, and room for garbage if it copies.
+    fn top_up(&mut self, registry: &mut Registry, next: &mut Volume, loan: &Loan, now: Instant) {
+        if !self.may_lend(next.id)
+            || next.is_used_by(&registry.meta.manager)
+            || self.surpluses.is_trimmed(next.id)
+        {
+            return;
+        }
+        if let Some(level_parts) = self.loans.recall_level(registry, next, now) {
+            return registry.demand_of_loan(next.id, LoanDemand::Recall(level_parts));
+        }
+
+        let (charge_parts, earlier) = (charge(next), next.shares.clone());
+        let most_parts = charge_parts + max_garbage_parts(next);
+        let with_ahead = settled_quota_parts(next).min(most_parts)
+            + ahead_parts(registry, next, loan.ahead_parts);
+        let for_copies = (loan.copied_parts > 0).then_some((most_parts, Wish::Copies));
+
+        // A record that takes more space costs a further transaction, so it must be worth that.
+        let present_parts = quota_parts(next);
+        let is_much_more =
+            |parts: u64| parts > present_parts + parts.saturating_sub(charge_parts) / 16;
+        for (parts, wish) in for_copies.into_iter().chain([(with_ahead, Wish::Ahead)]) {
+            if is_much_more(parts) && parts > quota_parts(next) {
+                (self.loans).lend((registry, &self.promises), next, (0, parts), wish, now);
+            }
+        }
+        if !is_much_more(quota_parts(next)) {
+            next.shares = earlier;
+        }
+    }
+
+    // Lowering quotas.
+
+    /// Takes the loan out of a record that begins a new log, if the volume is idle or that is wanted back. A shared
+    /// log keeps the parts that it counts on.
+    pub(crate) fn lower(
+        &mut self,
+        registry: &mut Registry,
+        next: &mut Volume,
+        counted_on_parts: u64,
+    ) {
+        assert_eq!(
+            next.log.id.0, next.revision,
+            "acknowledged writes may count on the quota"
+        );
+        let (ends_round, least_parts) = (
+            self.rounds.has_cleaned(registry, next),
+            self.rounds.least_parts(next),
+        );
+        let level_parts = match (registry.overrides.quota, registry.loan_demand(next.id)) {
+            (Some(fixed), _) if fixed.is_lowered && next.log.sharing.is_none() => 0,
+            (Some(_), _) => return,
+            _ if ends_round || next.is_idle() => 0,
+            _ if self.surpluses.is_trimmed(next.id) => {
+                least_parts + ahead_parts(registry, next, 0) / 4
+            }
+            (_, LoanDemand::Recall(level_parts @ 1..)) => level_parts,
+            _ => return,
+        };
+
+        let counted_on_parts =
+            counted_on_parts.min(limit_parts(registry, registry.volume(next.id)));
+        cut(next, least_parts.max(level_parts).max(counted_on_parts));
+        if ends_round {
+            self.rounds.end(next);
+        }
+        self.surpluses.forget_peak(next.id);
+        registry.demand_of_loan(next.id, LoanDemand::None);
+    }
+
+    /// Recalls the loans on these servers. Returns whether any space is on its way.
+    pub(crate) fn reclaim(
+        &mut self,
+        registry: &Registry,
+        servers: &[ServerId],
+        except: Option<VolumeId>,
+    ) -> bool {
+        let mut is_coming = false;
+        for &server in servers {
+            is_coming |=
+                self.rounds.press(registry, server, except) | self.promises.is_freeing(server);
+        }
+        is_coming
+    }
+
+    /// On small disks a volume's room ahead may take much of the servers that its new groups have in common with
+    /// its old ones. Those groups would starve, so the volume gives its loan back, and asks anew.
     pub(crate) fn make_way_for_new_shares(&mut self, registry: &Registry, next: &Volume) {
         let volume = registry.volume(next.id);
         let most_parts = next.shares.iter().map(|it| it.quota_parts).max();
@@ -272,232 +357,109 @@ impl Quotas {
             |it: &&Share| next.held_parts(it) == 0 && Some(2 * it.quota_parts) < most_parts;
         let added = next.shares.iter().filter(is_new);
         let mut servers = added.flat_map(|it| members(registry.group(it.group)));
-        let spare_parts = self.yield_parts(volume);
+        let spare_parts = self.rounds.yield_parts(volume);
         if spare_parts > FULL_MARGIN_PARTS
-            && servers.any(|it| self.promises.free_parts(registry, it) < spare_parts)
+            && servers.any(|it| self.promises.free_parts(registry, it) < 2 * spare_parts)
         {
-            self.begin_round(volume);
+            self.rounds.begin(volume);
         }
     }
 
-    /// Restores the room ahead in a commit's record, once data has taken some of it.
-    pub(crate) fn top_up(&mut self, registry: &Registry, next: &mut Volume) {
-        let (least_parts, ahead_parts) =
-            (need(next, live_parts(next)), ahead_parts(registry, next));
-        if quota_parts(next) < least_parts + ahead_parts / 16 * 15
-            && !next.is_used_by(&registry.meta.manager)
-            && !self.surplus_since.contains_key(&next.id)
-        {
-            self.grant_wish(registry, next, 0, least_parts + ahead_parts);
-        }
-    }
-
-    /// Whether the holder should commit to get its room ahead back. Otherwise another tenant's passing need
-    /// would leave a quiet guest unable to write at all while no manager runs.
-    pub(crate) fn is_owed_room(&self, volume: VolumeId, now: Instant) -> bool {
-        self.stripped.contains(&volume) && self.pressed_at.is_some_and(|at| at + QUIET_TIME <= now)
-    }
-
-    /// Gives that room in a commit's record.
-    pub(crate) fn give_owed_room(&mut self, registry: &Registry, next: &mut Volume, now: Instant) {
-        if self.is_owed_room(next.id, now) && next.user.is_some() && registry.is_current() {
-            self.stripped.remove(&next.id);
-            self.top_up(registry, next);
-        }
-    }
-
-    fn grant_wish(
-        &mut self,
-        registry: &Registry,
-        next: &mut Volume,
-        needed_parts: u64,
-        wished_parts: u64,
-    ) {
-        let is_fixed = registry.overrides.quota.is_some();
-        if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) && !is_fixed {
-            let due_parts = wished_parts.min(fair_parts(registry, next, needed_parts));
-            let short = self
-                .promises
-                .raise(registry, next, due_parts, Purpose::Wish);
-            let share_parts = due_parts.saturating_sub(need(next, live_parts(next)));
-            if quota_parts(next) + share_parts / 4 < due_parts {
-                self.contested.extend(short);
-            }
-        }
-    }
-
-    /// What was fair on empty disks is not once they have filled, and a volume without its share of the
-    /// spare space copies twice as much. So the holders that have more than theirs give it back.
-    fn settle_contests(&mut self, registry: &Registry) {
-        let has_too_much = |quotas: &Self, volume: &Volume| {
-            let share_parts =
-                fair_parts(registry, volume, 0).saturating_sub(need(volume, live_parts(volume)));
-            let trifle_parts = (quota_parts(volume) / 64)
-                .max(share_parts / 8)
-                .max(FULL_MARGIN_PARTS);
-            volume.user.is_some() && quotas.yield_parts(volume) > share_parts + trifle_parts
-        };
-        for server in std::mem::take(&mut self.contested) {
-            if registry.servers.contains_key(&server) {
-                self.press(registry, server, has_too_much);
-            }
-        }
-    }
-
-    /// Asks for the spare space of the holders on these servers. Returns whether any is on its way.
-    pub(crate) fn reclaim(
-        &mut self,
-        registry: &Registry,
-        servers: &[ServerId],
-        except: Option<VolumeId>,
-    ) -> bool {
-        // A holder is not disturbed for a trifle.
-        let can_give = |quotas: &Self, volume: &Volume| {
-            Some(volume.id) != except
-                && (quotas.yield_parts(volume) > quota_parts(volume) / 32
-                    || volume.is_overcounted())
-        };
-        for &server in servers {
-            self.press(registry, server, can_give);
-        }
-
-        let volumes = servers.iter().flat_map(|&it| volumes_on(registry, it));
-        let others = volumes.filter(|&id| Some(id) != except);
-        let mut rounds = others.filter_map(|id| self.shrinking.get(&id));
-        servers.iter().any(|&it| self.promises.is_freeing(it)) || rounds.any(|it| !it.is_overdue)
-    }
-
-    /// Begins rounds for some of the server's volumes that `can_give`.
-    ///
-    /// Each round costs commits and pauses a guest, and a server has hundreds of volumes. So only a few are
-    /// asked at a time, the richest first, for as long as somebody calls for space. Liars must not keep
-    /// those places, so a slow round gives its place up, and a holder that has been asked goes last.
-    fn press(
-        &mut self,
-        registry: &Registry,
-        server: ServerId,
-        can_give: impl Fn(&Self, &Volume) -> bool,
-    ) {
-        let (pressed, others): (BTreeSet<_>, BTreeSet<_>) =
-            volumes_on(registry, server).partition(|id| self.shrinking.contains_key(id));
-        let has_place =
-            |id: &&VolumeId| !self.shrinking[id].is_slow || mutant!(slow_rounds_keep_places);
-        let places = ROUNDS_PER_SERVER.saturating_sub(pressed.iter().filter(has_place).count());
-        mutant!(presses_all_volumes => let places = usize::MAX);
-        if places == 0 {
-            return;
-        }
-
-        let others = others.into_iter().map(|id| registry.volume(id));
-        let mut able = Vec::from_iter(others.filter(|it| can_give(self, it)));
-        able.sort_by_cached_key(|it| {
-            (
-                self.stripped.contains(&it.id),
-                Reverse(self.yield_parts(it)),
-            )
-        });
-        for volume in able.into_iter().take(places) {
-            self.begin_round(volume);
-        }
-    }
-
-    fn begin_round(&mut self, volume: &Volume) {
-        self.shrinking.entry(volume.id).or_insert(Shrinking {
-            fewest: None,
-            began_at: None,
-            is_slow: false,
-            is_overdue: false,
-            has_had_steward: false,
-            has_been_shared: false,
-            quota_parts: quota_parts(volume),
-        });
-    }
-
-    /// Whether the volume's spare space is wanted back.
+    /// Whether somebody waits for the volume's loan.
     pub(crate) fn is_pressed(&self, volume: VolumeId) -> bool {
-        self.shrinking.contains_key(&volume)
+        self.rounds.has(volume)
     }
 
     /// All such volumes.
     pub(crate) fn pressed(&self) -> impl Iterator<Item = VolumeId> {
-        self.shrinking.keys().copied()
+        self.rounds.volumes()
     }
 
-    /// What the volume may be able to give back.
-    fn spare_parts(&self, volume: &Volume) -> u64 {
-        let kept_parts = self
-            .least_parts(volume)
-            .saturating_sub(cleanable_parts(volume));
-        quota_parts(volume).saturating_sub(kept_parts.max(self.asked_parts(volume)))
+    /// Whether the volume should leave its log, since no commit of a holder will return its loan.
+    pub(crate) fn is_shrinking(
+        &self,
+        registry: &Registry,
+        liveness: &Liveness,
+        volume: &Volume,
+    ) -> bool {
+        self.rounds.needs_new_log(registry, volume, liveness.now())
+            || volume.is_shared() && self.surpluses.is_due(registry, liveness, volume)
     }
 
-    /// The same, less what it has lately failed to give.
-    fn yield_parts(&self, volume: &Volume) -> u64 {
-        let kept_parts = self.unyielding.get(&volume.id).unwrap_or(&0);
-        self.spare_parts(volume).saturating_sub(*kept_parts)
-    }
-
-    /// Says which of the volumes that are to shrink must be cleaned first.
-    pub(crate) fn review(&mut self, registry: &mut Registry, now: Instant) {
-        if *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL) <= now {
-            self.sweep_at = None;
-            self.sweep(registry);
-        }
-        self.relieve_shrunken(registry);
+    /// Makes the demands that are due.
+    pub(crate) fn review(&mut self, registry: &mut Registry, liveness: &Liveness) {
+        let now = liveness.now();
         for volume in std::mem::take(&mut self.refused) {
-            delete_temporary_snapshots(registry, volume);
+            snapshots::delete_temporary(registry, volume);
         }
-        if *self.contest_at.get_or_insert(now + QUIET_TIME) <= now {
-            self.contest_at = None;
-            self.settle_contests(registry);
+        if *self.review_at.get_or_insert(now + REVIEW_INTERVAL) <= now
+            && registry.overrides.quota.is_none()
+        {
+            self.review_at = None;
+            self.sweep(registry, now);
+            self.recall_in_background(registry, liveness);
+            self.relieve_shrunken(registry);
         }
+        self.rounds.review(registry, now);
+    }
 
-        if !self.shrinking.is_empty() {
-            self.pressed_at = Some(now);
-            self.stripped.extend(self.shrinking.keys());
+    fn recall_in_background(&mut self, registry: &mut Registry, liveness: &Liveness) {
+        let now = liveness.now();
+        for id in self.surpluses.take_idle(now) {
+            self.rounds.begin(registry.volume(id));
         }
-        (self.stripped).retain(|&id| registry.volume(id).user.is_some());
-
-        let mut cleanings = BTreeSet::new();
-        for (&id, round) in &mut self.shrinking {
+        for id in Vec::from_iter(self.surpluses.trimmed()) {
             let volume = registry.volume(id);
-            let parts = committed_parts(volume);
-            let earlier = round.fewest.filter(|&(fewest, _)| fewest <= parts);
-            let (_, since) = *round.fewest.insert(earlier.unwrap_or((parts, now)));
-            round.is_slow = *round.began_at.get_or_insert(now) + SLOW_ROUND <= now;
-            round.is_overdue = since + RECLAIMING_PATIENCE <= now;
-
-            let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
-            round.has_had_steward |= is_stewards;
-            round.has_been_shared |= volume.is_shared();
-            let is_gaining = !round.has_had_steward && now < since + CLEANING_PATIENCE;
-            if is_stewards
-                || volume.log.sharing.is_some()
-                || is_gaining && cleanable_parts(volume) > 0
+            if !volume.is_shared()
+                && !self.rounds.has(id)
+                && self.surpluses.is_due(registry, liveness, volume)
             {
-                cleanings.insert(id);
+                let level_parts =
+                    settled_quota_parts(volume) + ahead_parts(registry, volume, 0) / 4;
+                if level_parts + TRIFLE_PARTS < quota_parts(volume) {
+                    registry.demand_of_loan(id, LoanDemand::Recall(level_parts));
+                }
+                self.surpluses.forget_peak(id);
             }
         }
-        registry.want_cleanings(cleanings);
-    }
 
-    /// Servers allocate what they promise, so an idle volume gives much garbage back unasked. So does
-    /// every volume on a server whose capacity has been lowered below its promises.
-    fn sweep(&mut self, registry: &Registry) {
-        if registry.overrides.quota.is_some() {
+        if !self.loans.has_contests(now) || !registry.is_current() {
             return;
         }
-        self.unyielding.clear();
-        self.shrunken.extend(registry.servers.keys());
-
-        for &id in registry.kept_volumes() {
+        for id in self.rota.next(registry.kept_volumes(), LOANS_PER_REVIEW) {
             let volume = registry.volume(id);
-            if volume.is_idle() && cleanable_parts(volume) > quota_parts(volume) / 4 {
-                self.begin_round(volume);
+            let is_asked =
+                self.rounds.has(id) || matches!(registry.loan_demand(id), LoanDemand::Recall(_));
+            match self.loans.recall_level(registry, volume, now) {
+                Some(level_parts) if !is_asked && !volume.is_idle() => {
+                    registry.demand_of_loan(id, LoanDemand::Recall(level_parts))
+                }
+                // The steward has few places, and closes need them more.
+                Some(_)
+                    if !is_asked
+                        && self.rounds.can_yield(volume)
+                        && self.pressed().next().is_none() =>
+                {
+                    self.rounds.begin(volume)
+                }
+                _ => {}
             }
         }
     }
 
+    /// A demand that has not been met lapses, and is made again if it is still called for.
+    fn sweep(&mut self, registry: &mut Registry, now: Instant) {
+        if *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL) <= now {
+            self.sweep_at = None;
+            self.rounds.forgive();
+            self.shrunken.extend(registry.servers.keys());
+            for id in Vec::from_iter(registry.loan_demands().filter(|&it| !self.rounds.has(it))) {
+                registry.demand_of_loan(id, LoanDemand::None);
+            }
+        }
+    }
+
+    /// Every volume on a server whose capacity has been lowered below its promises gives its loan back.
     fn relieve_shrunken(&mut self, registry: &Registry) {
         for id in std::mem::take(&mut self.shrunken) {
             let slots = registry.servers.get(&id).map(|it| it.capacity.slots);
@@ -510,107 +472,7 @@ impl Quotas {
         }
     }
 
-    /// While a rebuild waits for the space that is being reclaimed, no wish may take it.
-    pub(crate) fn withhold_spare_space(&mut self, is_withheld: bool) {
-        self.is_spare_space_withheld = is_withheld;
-    }
-
-    /// Whether the volume should leave its log, so that its quotas can fall. That pauses the guest, so a
-    /// surplus that nobody needs waits until the volume has been quiet for a while.
-    pub(crate) fn is_shrinking(
-        &self,
-        registry: &Registry,
-        liveness: &Liveness,
-        volume: &Volume,
-    ) -> bool {
-        let has_waited = |since: &Instant| *since + QUIET_TIME <= liveness.now();
-        self.shrinking.contains_key(&volume.id)
-            && (volume.is_shared() || !registry.is_cleaning_wanted(volume.id))
-            || self.surplus_since.get(&volume.id).is_some_and(has_waited)
-                && stored_parts(registry, liveness, volume) <= held_parts(volume)
-    }
-
-    /// The sum below which the volume's quotas never fall, so that overwrites and the cleaner go on.
-    fn least_parts(&self, volume: &Volume) -> u64 {
-        if volume.is_idle() && held_parts(volume) == 0 {
-            return 0;
-        }
-        settled_quota_parts(volume).max(self.asked_parts(volume))
-    }
-
-    fn asked_parts(&self, volume: &Volume) -> u64 {
-        let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
-        asked_parts.copied().unwrap_or(0)
-    }
-
-    /// Takes a commit's record, before it is proposed. Servers allocate what they promise, so a volume
-    /// whose guest has trimmed half its data is to give the space back unasked.
-    pub(crate) fn handle_commit(
-        &mut self,
-        registry: &Registry,
-        liveness: &Liveness,
-        next: &Volume,
-    ) {
-        self.needs.remove(&next.id);
-        if registry.overrides.quota.is_some() {
-            return;
-        }
-        let least_parts = need(next, live_parts(next));
-        let peak_parts = self.peaks.entry(next.id).or_default();
-        *peak_parts = least_parts
-            .max(stored_parts(registry, liveness, next).min(size_parts(next)))
-            .max(*peak_parts);
-        match least_parts <= *peak_parts / 2 {
-            true => self.surplus_since.insert(next.id, liveness.now()),
-            false => self.surplus_since.remove(&next.id),
-        };
-    }
-
-    /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
-    /// wanted back. A shared log keeps the parts that it counts on.
-    pub(crate) fn lower(&mut self, registry: &Registry, next: &mut Volume, counted_on_parts: u64) {
-        assert_eq!(
-            next.log.id.0, next.revision,
-            "acknowledged writes may count on the quota"
-        );
-        let has_surplus = self.surplus_since.remove(&next.id).is_some();
-        let is_over = |it: &Shrinking| match next.is_shared() {
-            true if !it.has_been_shared => false,
-            // Only its closes clean a shared volume.
-            true => {
-                cleanable_parts(next) == 0
-                    || cleanable_parts(next) >= cleanable_parts(registry.volume(next.id))
-            }
-            false => it.has_had_steward || !registry.is_cleaning_wanted(next.id),
-        };
-        let ends_round = self.shrinking.get(&next.id).is_some_and(is_over);
-        let is_wanted = ends_round || has_surplus || next.is_idle();
-        let fixed = registry.overrides.quota;
-        if !fixed.map_or(is_wanted, |it| it.is_lowered && next.log.sharing.is_none()) {
-            return;
-        }
-
-        self.peaks.remove(&next.id);
-        let ahead_parts = match ends_round || next.is_idle() || fixed.is_some() {
-            true => 0,
-            false => ahead_parts(registry, next) / 4,
-        };
-        let kept_parts = (self.least_parts(next) + ahead_parts)
-            .max(counted_on_parts.min(limit_parts(registry, registry.volume(next.id))));
-        let excess_parts = quota_parts(next).saturating_sub(kept_parts);
-        cut(next, excess_parts);
-
-        // Nobody waits again for a volume that has nothing more to give, or gives nothing.
-        if ends_round
-            && let Some(round) = self.shrinking.remove(&next.id)
-            && (cleanable_parts(next) == 0 || quota_parts(next) >= round.quota_parts)
-        {
-            self.unyielding.insert(next.id, self.spare_parts(next));
-        }
-    }
-
-    /// The registry now has the `new` record, and the servers are yet to give up what only the `old` one
-    /// took.
+    /// The registry now has the `new` record.
     pub(crate) fn handle_record(
         &mut self,
         registry: &Registry,
@@ -619,21 +481,24 @@ impl Quotas {
         now: Instant,
     ) {
         self.promises.handle_record(registry, old, new, now);
+        self.surpluses.handle_record(new);
         if new.is_idle() || new.is_deleted {
-            self.needs.remove(&new.id);
-            self.peaks.remove(&new.id);
-            self.surplus_since.remove(&new.id);
+            self.rounds.forget_need(new.id);
         }
         if new.is_deleted {
-            self.shrinking.remove(&new.id);
+            self.rounds.forget(new.id);
+            self.loans.forget(new.id);
         }
     }
 }
 
-/// The volumes in the server's groups, each as often as it has such a group.
-fn volumes_on(registry: &Registry, server: ServerId) -> impl Iterator<Item = VolumeId> {
-    let groups = registry.groups_of(server);
-    groups.flat_map(|it| registry.volumes_in(it.id).live.iter().copied())
+/// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
+/// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
+pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
+    match volume.is_used_by(&registry.meta.manager) {
+        true => u64::MAX / 2,
+        false => 2 * full_need(volume),
+    }
 }
 
 /// The parts that the volume has, committed or not, by what f+1 members of each group say.
@@ -654,7 +519,7 @@ fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u6
 /// The most that a holder can keep for its need while others lack room. A liar would claim all that there is.
 fn credible_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u64 {
     let parts = stored_parts(registry, liveness, volume).max(live_parts(volume));
-    need(volume, 2 * parts + parts_for(volume, FIRST_WRITES_BYTES))
+    charge_parts(volume, 2 * parts + parts_for(volume, FIRST_WRITES_BYTES))
 }
 
 /// Whether a member says that it has no room in the quota for what it must rebuild. Only a lying holder

@@ -9,13 +9,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use stonework_map::{ServerId, Share, Volume, VolumeId};
+use stonework_map::{GroupId, ServerId, Share, Volume, VolumeId};
+use stonework_mutant::mutant;
 use stonework_volume::quota_parts;
 
 use super::disks::{Purpose, is_binding, room_parts, usable_log_bytes, usable_parts};
 use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::needs::{Needs, Space};
-use crate::registry::{Registry, log_members, sources};
+use crate::registry::{Registry, log_members, members, sources};
 
 /// Space that the registry's records do not promise, and that is not free all the same.
 struct Hold {
@@ -25,6 +26,8 @@ struct Hold {
     /// `None` while the record that takes the space is a proposal. Otherwise a record has given the space
     /// up, and this is how long the server gets to say that it has acted on that.
     until: Option<Instant>,
+    /// Whether that time is over, and the members still store more than the quota.
+    is_littered: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +76,7 @@ impl Promises {
     /// Whether a record has given up parts of the server, which are about to be free.
     pub(super) fn is_freeing(&self, server: ServerId) -> bool {
         let mut holds = self.holds.get(&server).into_iter().flatten();
-        holds.any(|hold| hold.until.is_some() && hold.space.parts > 0)
+        holds.any(|hold| hold.until.is_some() && hold.space.parts > 0 && !hold.is_littered)
     }
 
     /// Raises the lowest quotas towards this sum. If it is not reached, returns the servers that are full.
@@ -84,6 +87,17 @@ impl Promises {
         target_parts: u64,
         purpose: Purpose,
     ) -> Vec<ServerId> {
+        let mut left = self.left_parts(registry, next, purpose);
+        raise_within(registry, next, target_parts, &mut left)
+    }
+
+    /// What each of the volume's servers has left for this purpose, once the volume has its `next` record.
+    pub(super) fn left_parts(
+        &self,
+        registry: &Registry,
+        next: &Volume,
+        purpose: Purpose,
+    ) -> BTreeMap<ServerId, u64> {
         let mut left = BTreeMap::new();
         let raised = excess(registry, next, registry.volume(next.id));
         for server in next
@@ -101,7 +115,7 @@ impl Promises {
             left.insert(server, limit_parts.saturating_sub(taken_parts));
         }
 
-        raise_within(registry, next, target_parts, left)
+        left
     }
 
     /// Sets aside what a proposal takes beyond the volume's record.
@@ -146,6 +160,7 @@ impl Promises {
                 revision,
                 space,
                 until,
+                is_littered: false,
             });
         }
     }
@@ -153,7 +168,8 @@ impl Promises {
     /// Frees what the server has given up, by its last report. Returns whether there was any.
     ///
     /// A server that is down or says nothing must not stop the others' growth. It hears of the lower
-    /// quota as soon as it is back, and until then can only refuse a part for a moment.
+    /// quota as soon as it is back, and until then can only refuse a part for a moment. But a lying holder can
+    /// return parts that it has filled, and those are not free until a close has swept them away.
     pub(crate) fn release(
         &mut self,
         registry: &Registry,
@@ -163,7 +179,7 @@ impl Promises {
         let Some(holds) = self.holds.get_mut(&server) else {
             return false;
         };
-        let is_released = |hold: &Hold| {
+        let is_released = |hold: &mut Hold| {
             let status = liveness.get(server).and_then(|it| it.volume(hold.volume));
             let has_acted = status.is_none_or(|status| {
                 let volume = registry.volume(hold.volume);
@@ -179,11 +195,27 @@ impl Promises {
                         .iter()
                         .all(|it| it.stored_parts <= quota(it.group))
             });
-            hold.until
-                .is_some_and(|until| has_acted || until <= liveness.now())
+            let is_late = hold.until.is_some_and(|until| until <= liveness.now());
+            hold.is_littered = is_late && stores_beyond_quota(registry, liveness, hold.volume);
+            hold.until.is_some() && has_acted || is_late && !hold.is_littered
         };
         holds.extract_if(.., |hold| is_released(hold)).count() > 0
     }
+}
+
+/// Whether f+1 members of a group say that they store more for the volume than its quota.
+fn stores_beyond_quota(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    mutant!(lends_littered_parts => return false);
+    let volume = registry.volume(id);
+    !volume.is_deleted
+        && volume.shares.iter().any(|share| {
+            let up = members(registry.group(share.group)).filter(|&it| liveness[it].is_up());
+            let statuses = up.filter_map(|it| liveness[it].share(id, share.group));
+            statuses
+                .filter(|it| it.stored_parts > share.quota_parts)
+                .count()
+                > volume.code.faults()
+        })
 }
 
 /// Whether the volume's charge could rise to so many parts, once all loans were back.
@@ -194,16 +226,16 @@ pub(super) fn fits_beside_charges(registry: &Registry, volume: &Volume, charge_p
     }
     let servers = (volume.shares.iter()).flat_map(|it| registry.members_to_be(it.group));
     let left = servers.map(|it| (it, room_parts(registry, it).unwrap_or(u64::MAX)));
-    raise_within(registry, &mut bare, charge_parts, left.collect()).is_empty()
+    raise_within(registry, &mut bare, charge_parts, &mut left.collect()).is_empty()
 }
 
 /// Raises the lowest quotas towards this sum, given what each member has left. If the sum is not reached,
 /// returns the servers that have nothing left.
-fn raise_within(
+pub(super) fn raise_within(
     registry: &Registry,
     next: &mut Volume,
     target_parts: u64,
-    mut left: BTreeMap<ServerId, u64>,
+    left: &mut BTreeMap<ServerId, u64>,
 ) -> Vec<ServerId> {
     while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
         let shares = next.shares.len() as u64;
@@ -215,8 +247,8 @@ fn raise_within(
         };
         let open = next.shares.iter_mut().filter(|share| room(share) > 0);
         let Some(share) = open.min_by_key(|share| share.quota_parts) else {
-            left.retain(|_, parts| *parts == 0);
-            return left.into_keys().collect();
+            let full = left.iter().filter(|&(_, &parts)| parts == 0);
+            return full.map(|(&server, _)| server).collect();
         };
 
         // Groups share their servers, so the first must not take all the room.
@@ -229,8 +261,24 @@ fn raise_within(
     Vec::new()
 }
 
-/// Takes so many parts out of the quotas, in proportion to what each has unused.
-pub(super) fn cut(next: &mut Volume, excess_parts: u64) {
+/// Lowers the quotas by what a commit returns. It may be a liar's, so their sum stays at least at `kept_parts`.
+pub(super) fn take_back(next: &mut Volume, returned: &[(GroupId, u64)], kept_parts: u64) {
+    let mut excess_parts = quota_parts(next).saturating_sub(kept_parts);
+    for &(group, parts) in returned.iter().take(next.shares.len()) {
+        if let Some(at) = next.shares.iter().position(|it| it.group == group) {
+            let unused_parts = next.shares[at]
+                .quota_parts
+                .saturating_sub(next.held_parts(&next.shares[at]));
+            let parts = parts.min(unused_parts).min(excess_parts);
+            next.shares[at].quota_parts -= parts;
+            excess_parts -= parts;
+        }
+    }
+}
+
+/// Lowers the quotas towards this sum, in proportion to what each has unused.
+pub(super) fn cut(next: &mut Volume, kept_parts: u64) {
+    let excess_parts = quota_parts(next).saturating_sub(kept_parts);
     let unused = |share: &Share| share.quota_parts.saturating_sub(next.held_parts(share));
     let unused = Vec::from_iter(next.shares.iter().map(unused));
     let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());

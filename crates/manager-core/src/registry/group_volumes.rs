@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stonework_map::{DeletedVolumes, Share, Volume, VolumeId};
 
-use crate::needs::Needs;
+use crate::needs::{Needs, has_loan};
 
 /// The volumes of one group, with sums over their shares. The parts are those at each member.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub(crate) struct GroupVolumes {
     pub(crate) deleted: DeletedVolumes,
     /// The clones that inherit some of what the group stores.
     pub(crate) heirs: BTreeSet<VolumeId>,
+    /// Those whose quotas are above their charges.
+    pub(crate) borrowers: BTreeSet<VolumeId>,
     /// The group's share of their sizes.
     pub(crate) bytes: u128,
     pub(crate) quota_parts: u64,
@@ -35,6 +37,7 @@ impl GroupVolumes {
     pub(super) fn insert(&mut self, volume: &Volume, share: &Share) {
         assert!(self.live.insert(volume.id));
         let needs = Needs::of(volume, share);
+        self.borrowers.extend(has_loan(volume).then_some(volume.id));
         self.bytes += share_bytes(volume);
         self.quota_parts += share.quota_parts;
         self.present_need_parts += needs.present_parts;
@@ -46,6 +49,7 @@ impl GroupVolumes {
     pub(super) fn remove(&mut self, volume: &Volume, share: &Share) {
         assert!(self.live.remove(&volume.id));
         let needs = Needs::of(volume, share);
+        self.borrowers.remove(&volume.id);
         self.bytes -= share_bytes(volume);
         self.quota_parts -= share.quota_parts;
         self.present_need_parts -= needs.present_parts;

@@ -116,6 +116,7 @@ pub struct Registry {
     unsaved_standings: BTreeSet<ServerId>,
     /// The volumes whose garbage is to be cleaned away. A new manager finds that out for itself.
     wanted_cleanings: BTreeSet<VolumeId>,
+    loan_demands: BTreeMap<VolumeId, stonework_map::LoanDemand>,
     /// How many volumes inherit from each pin, if any do.
     heir_counts: BTreeMap<(VolumeId, PinId), usize>,
     /// The same for the clones that are not deleted, by their tenant or the empty name.
@@ -188,6 +189,7 @@ impl Registry {
                 .map(|key| key.request)
                 .collect(),
             wanted_cleanings: BTreeSet::new(),
+            loan_demands: BTreeMap::new(),
             entropy: [0; 32],
             heir_counts: BTreeMap::new(),
             tenants_heirs: BTreeMap::new(),

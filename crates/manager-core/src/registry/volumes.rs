@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{
-    Credentials, DeletedVolumes, Demands, Endpoint, GroupId, Limits, LogId, LostMembers, Proposal,
-    ServerId, Signed, Volume, VolumeId,
+    Credentials, DeletedVolumes, Demands, Endpoint, GroupId, Limits, LoanDemand, LogId,
+    LostMembers, Proposal, ServerId, Signed, Volume, VolumeId,
 };
 
 use super::state::Stored;
@@ -92,6 +92,7 @@ impl Registry {
                 barriers: self.barriers(id),
                 has_readers: self.has_readers(id),
                 repair: self.repair(id),
+                loan: self.loan_demand(id),
             },
             grant: None,
             keys: Vec::new(),
@@ -136,7 +137,7 @@ impl Registry {
             volume.size_bytes,
             volume.limits,
             (entry.retiring_log, self.log_to_leave(id), repair),
-            self.is_cleaning_wanted(id),
+            (self.is_cleaning_wanted(id), self.loan_demand(id)),
             volume.is_flattening(),
             (self.mode(id), self.has_readers(id), self.barriers(id).asked),
             volume.grants.epoch,
@@ -245,6 +246,26 @@ impl Registry {
 
     pub(crate) fn is_cleaning_wanted(&self, id: VolumeId) -> bool {
         self.wanted_cleanings.contains(&id)
+    }
+
+    /// Tells the volume's holder what to do about its loan.
+    pub(crate) fn demand_of_loan(&mut self, id: VolumeId, demand: LoanDemand) {
+        let earlier = match demand {
+            LoanDemand::None => self.loan_demands.remove(&id),
+            _ => self.loan_demands.insert(id, demand),
+        };
+        if earlier.unwrap_or_default() != demand {
+            self.tell_attached(id);
+        }
+    }
+
+    pub(crate) fn loan_demand(&self, id: VolumeId) -> LoanDemand {
+        self.loan_demands.get(&id).copied().unwrap_or_default()
+    }
+
+    /// The volumes that have such a demand.
+    pub(crate) fn loan_demands(&self) -> impl Iterator<Item = VolumeId> {
+        self.loan_demands.keys().copied()
     }
 
     /// Notes what a proposal takes, which is stored before any server hears of the proposal.

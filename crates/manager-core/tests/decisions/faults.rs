@@ -155,6 +155,7 @@ fn no_report_or_petition_stops_the_manager_or_another_hosts_writes() {
             flattened_blocks: 0,
             barrier: None,
             repair: Default::default(),
+            loan: Default::default(),
             after: record.view.commit,
             mark: Mark {
                 generation: record.generation,
@@ -229,6 +230,7 @@ fn a_loss_that_a_closer_reports_stays_in_the_status() {
         flattened_blocks: 0,
         barrier: None,
         repair: Default::default(),
+        loan: Default::default(),
     };
     let attachment = world.find(A, "v").unwrap().attachment;
     world

@@ -423,6 +423,14 @@ impl Search {
                 let name = format!("{}@s{}", tenant.name, self.created);
                 if let Err(refusal) = self.world.admin(create_snapshot(&name)) {
                     assert_eq!(refusal, RefusalKind::NoPlacement);
+                    let record = self.world.record(&tenant.name);
+                    let rise_parts = stonework_volume::committed_parts(&record) + 16;
+                    let is_tight =
+                        |at| self.world.promised_parts(at) + rise_parts > self.slots[at] * 97 / 100;
+                    assert!(
+                        (0..self.slots.len()).any(is_tight),
+                        "a snapshot is refused beside room"
+                    );
                     continue;
                 }
 

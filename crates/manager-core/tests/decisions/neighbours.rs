@@ -247,6 +247,7 @@ pub fn commit(world: &mut World, name: &str, root: Vec<u8>, afterwards: Afterwar
         flattened_blocks: 0,
         barrier: None,
         repair: Default::default(),
+        loan: Default::default(),
     };
     petition(world, name, Petition::Commit(commit.into()));
     assert_ne!(world.record(name).view.commit, record.view.commit);

@@ -533,5 +533,6 @@ fn empty_commit(record: &Volume, number: u64, afterwards: Afterwards) -> Commit 
         flattened_blocks: 0,
         barrier: None,
         repair: Default::default(),
+        loan: Default::default(),
     }
 }

@@ -39,21 +39,21 @@ fn ask(world: &mut World, name: &str, quota_parts: u64, wished_parts: u64) -> u6
 }
 
 #[test]
-fn sixteen_volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever_asks_first() {
-    let size_bytes = 512 * MIB;
-    let mut world = twice(16 * size_bytes);
-    let names = Vec::from_iter((0..16).map(|index| format!("v{index}")));
-    for name in &names {
-        world.create(name, size_bytes).unwrap();
-        world.attach(A, name, false).unwrap();
+fn volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever_asks_first() {
+    let mut world = twice(2 * 160 * MIB);
+    let names = ["first", "second"];
+    (names.iter()).for_each(|name| world.create_on(A, name, 160 * MIB));
+    for name in names {
+        world.fill(A, name, 160, 1).unwrap();
+        world.commit(A, name);
     }
 
-    let needed_parts = stonework_volume::least_quota_parts(Default::default(), size_bytes / 4096);
-    let quotas = Vec::from_iter(
-        names
-            .iter()
-            .map(|name| ask(&mut world, name, needed_parts, 2 * needed_parts)),
-    );
+    let mut quotas = [0; 2];
+    for _ in 0..5 {
+        quotas = names.map(|name| ask(&mut world, name, 1, 2000));
+        world.run(2 * SECOND);
+    }
+    let needed_parts = stonework_volume::least_quota_parts(Default::default(), 160 * 256);
     let (least, most) = (*quotas.iter().min().unwrap(), *quotas.iter().max().unwrap());
     assert!(
         least > most * 95 / 100 && least > needed_parts,
@@ -131,17 +131,17 @@ fn a_small_need_disturbs_only_a_few_of_a_servers_holders() {
     let mut world = World::with_disks(6, 20_000, 32 * MIB);
     let names = crowd(&mut world, A, 60);
     world.create_on(B, "needy", 8192 * MIB);
-    let logs = |world: &mut World| Vec::from_iter(names.iter().map(|it| world.record(it).log.id));
+    let quotas = |world: &mut World| Vec::from_iter(names.iter().map(|it| world.quota_parts(it)));
     world.run(20 * SECOND);
-    let before = logs(&mut world);
+    let before = quotas(&mut world);
 
     take_more_than_is_free(&mut world, B, "needy");
     world.run(2 * SECOND);
-    let after = logs(&mut world);
-    let disturbed = before.iter().zip(&after).filter(|(a, b)| a != b).count();
+    let after = quotas(&mut world);
+    let disturbed = before.iter().zip(&after).filter(|(a, b)| a > b).count();
     assert!(
         (1..=16).contains(&disturbed),
-        "a promise is broken: Stall: {disturbed} guests have paused"
+        "a promise is broken: Stall: {disturbed} holders have lost their loans"
     );
 }
 

@@ -29,6 +29,7 @@ fn voted_commit(world: &mut World) -> Commit {
         flattened_blocks: 0,
         barrier: None,
         repair: Default::default(),
+        loan: Default::default(),
     };
     let vote = commit.vote(volume.id, &commit.catalogs[0]);
     for (position, index) in (0..5).zip(world.group_of("v")) {

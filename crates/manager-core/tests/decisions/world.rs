@@ -1512,12 +1512,12 @@ impl World {
             "a record keeps more than its quota"
         );
         if let Some(before) = self.records.get(&(volume.id, volume.revision - 1))
-            && before.log.id == volume.log.id
+            && (before.log.id, before.view.commit) == (volume.log.id, volume.view.commit)
         {
             let mut shares = before.shares.iter().zip(&volume.shares);
             assert!(
                 shares.all(|(old, new)| old.quota_parts <= new.quota_parts),
-                "a quota fell under a log"
+                "a quota fell without a commit or a new log"
             );
         }
     }

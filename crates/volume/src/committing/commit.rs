@@ -80,6 +80,7 @@ impl Committer {
             flattened_blocks: 0,
             barrier: credentials.demands.barriers.demanded(),
             repair: credentials.demands.repair.clone(),
+            loan: Default::default(),
         }
     }
 

@@ -208,7 +208,8 @@ impl Tenure {
         loop {
             context.quiet().await;
             let log = self.writer.borrow().log().id;
-            let terms = (log, shared.session().credentials().volume.kept_through());
+            let kept_through = shared.session().credentials().volume.kept_through();
+            let terms = (log, kept_through, self.space.borrow().quota.returns());
             if reviewed.replace(terms) != Some(terms) {
                 self.review_backlog().await;
                 reviewed_at = self.space.borrow_mut().quota.moment();
@@ -235,7 +236,7 @@ impl Tenure {
         join_all(edges.iter().map(|it| it.fill(reader.newest(it.blocks())))).await;
     }
 
-    /// Since the queued writes were judged, the quota may have fallen with a new log, or a pin may have taken
+    /// Since the queued writes were judged, the quota may have fallen, or a pin may have taken
     /// their blocks. Nothing begins until those that fill holes are known, since a repeated write must not
     /// be overtaken.
     async fn review_backlog(&self) {
@@ -374,7 +375,7 @@ impl Tenure {
             let cleaning = self.space.borrow_mut().begin_commit(&writer.load(), effort);
             (writer.freeze(), cleaning)
         };
-        let draft = committer.draft(number, afterwards);
+        let mut draft = committer.draft(number, afterwards);
         self.began_commit_at.set(Some(shared.now()));
         self.log_change.begin(&draft, &mut self.writer.borrow_mut());
         shared.work.notify();
@@ -390,6 +391,7 @@ impl Tenure {
                 .await
         };
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
+        draft.loan = self.space.borrow().quota.report(prepared.copied_blocks);
         self.space.borrow_mut().note_prepared(&prepared);
         shared.work.notify();
 

@@ -76,6 +76,7 @@ impl Throttle {
 
         let (shortage, paced_until) = self.admit(&mut shared.backlog.borrow_mut(), writer, space);
         self.count_wait(shortage);
+        space.quota.watch(&writer.load());
         space.keep_up_with(&writer.load());
         if space.take_exhaustion(&writer.load()) && shortage == Some(Shortage::Space) {
             shared.backlog.borrow_mut().refuse_all();

@@ -84,6 +84,9 @@ pub fn allot(committer: &Committer, commit: &mut Commit, prepared: &Prepared) {
         && let Some(plan) = Plan::new(committer, prepared.live_blocks, prepared.unpinned_blocks)
     {
         *room = plan.room(prepared);
+        if !committer.session().credentials().demands.clean {
+            commit.loan.copied_parts = plan.parts(prepared.copied_blocks);
+        }
     }
 }
 

@@ -43,10 +43,16 @@ pub fn quota_beside_pins(volume: &Volume, live_blocks: u64, unpinned_blocks: u64
 
 /// The quota that the volume needs after a rollback to its largest snapshot. By then the disks may have no
 /// room to give.
-pub fn rollback_quota_parts(volume: &Volume) -> u64 {
+fn rollback_quota_parts(volume: &Volume) -> u64 {
     mutant!(no_room_for_rollbacks => return 0);
     let largest = Hints::snapshot_blocks(volume).max();
     largest.map_or(0, |live_blocks| quota_beside_pins(volume, live_blocks, 0))
+}
+
+/// The quota at which a holder with so many parts of live data can overwrite for ever, even after a rollback.
+pub fn charge_parts(volume: &Volume, live_parts: u64) -> u64 {
+    working_quota_parts(volume, live_parts * part_blocks(volume.code) as u64)
+        .max(rollback_quota_parts(volume))
 }
 
 /// What the pins add to the room that so many blocks need, of which so many are not pinned.

@@ -11,7 +11,7 @@ use stonework_task::first;
 
 use crate::committing::commit::Committer;
 use crate::committing::flatten;
-use crate::space::charge::{parts_for_pins, settled_parts};
+use crate::space::charge::{charge_parts, parts_for_pins, settled_parts};
 
 /// The parts of the last commit, with their garbage.
 pub fn committed_parts(volume: &Volume) -> u64 {
@@ -38,6 +38,12 @@ pub fn live_parts(volume: &Volume) -> u64 {
 /// The garbage beyond that for which every quota has room.
 pub fn excess_garbage_parts(volume: &Volume) -> u64 {
     excess_without(volume, 0)
+}
+
+/// The least quota for the last commit. Garbage takes the place of the room that is meant for it, but not
+/// that of the reserves.
+pub fn settled_quota_parts(volume: &Volume) -> u64 {
+    charge_parts(volume, live_parts(volume)) + excess_garbage_parts(volume)
 }
 
 /// What a cleaning may gain. If much has changed since the live blocks were counted, that is more than

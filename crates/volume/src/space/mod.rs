@@ -19,6 +19,7 @@ pub mod charge;
 pub mod garbage;
 pub mod pace;
 pub mod quota;
+mod rate;
 mod shares;
 
 use std::time::Duration;
@@ -35,7 +36,7 @@ use crate::space::appetite::Appetite;
 use crate::space::charge::{MIN_CLEANING_PARTS, min_cleaning_parts};
 use crate::space::garbage::{cleanable_parts, live_parts};
 use crate::space::pace::Pace;
-use crate::space::quota::{Answer, Asking, Quota};
+use crate::space::quota::{Answer, Asking, Quota, Room};
 use crate::space::shares::{Division, Shares};
 use crate::writing::writer::Load;
 
@@ -252,6 +253,15 @@ impl Space {
         free.saturating_sub(self.reserved_parts(load))
     }
 
+    /// The same, for the account of loans.
+    fn lendable_room(&self, load: &Load) -> Room {
+        Room {
+            parts: self.room(load),
+            wanted: self.target_room(),
+            least: self.cleaners_parts(),
+        }
+    }
+
     /// Whether the load may go from `present` to `next`.
     pub fn allows(&self, present: &Load, next: &Load) -> bool {
         // A cleaning in flight has its room already, and gives at least as much back. Beside pins it may
@@ -350,8 +360,10 @@ impl Space {
         let may_gain = last.has_cleaned || load.active.parts > room / 8;
         let has_excess = self.excess_parts() > 0
             && (last.has_cleaned || load.active.parts >= MIN_CLEANING_PARTS / 4);
-        let is_short =
-            room < self.target_room() && may_gain || has_excess || self.ahead_parts.is_some();
+        let is_short = room < self.target_room() && may_gain
+            || has_excess
+            || self.ahead_parts.is_some()
+            || self.quota.parts_to_clean(self.lendable_room(load)) > 0;
         let cleaning = match is_starved {
             true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
             _ => (is_starved || is_short).then_some(Time::ZERO),
@@ -371,7 +383,10 @@ impl Space {
             return Some((due, Effort::Shrink));
         }
         // Room that is free outlasts a manager's absence, so dead parts go well before it is used up.
-        let rest = match load.active.parts > room || self.may_have_excess(load, changed_blocks) {
+        let rest = match load.active.parts > room
+            || self.may_have_excess(load, changed_blocks)
+            || self.quota.should_return(self.lendable_room(load))
+        {
             true => Some((Time::ZERO, Effort::Drop)),
             // What a cleaning has left can wait for the commit that these changes will bring.
             false if last.effort == Effort::Clean && load.active.since.is_some() => None,
@@ -406,6 +421,7 @@ impl Space {
     /// A commit is about to take its number, with this load, all of which is in packs.
     pub fn begin_commit(&mut self, load: &Load, effort: Effort) -> Cleaning {
         assert!(self.committing.is_none() && load.unpacked_blocks == 0);
+        self.quota.set_aside(self.lendable_room(load));
         let changed = (load.active.written_blocks).saturating_add(load.active.trimmed_blocks);
         let plan = match effort {
             Effort::None => Plan::default(),
@@ -477,7 +493,10 @@ impl Space {
         };
         let for_room = (self.target_room() + shares.cleaners / 2).saturating_sub(room);
         let cleaning = Cleaning {
-            wanted_parts: for_room.max(for_excess).max(1),
+            wanted_parts: for_room
+                .max(for_excess)
+                .max(self.quota.parts_to_clean(self.lendable_room(load)))
+                .max(1),
             allowed_parts: first,
             ahead_parts: second.saturating_sub(self.with_pages(second) - second),
             // With no room to copy, only a census can find parts to drop.
@@ -659,5 +678,8 @@ impl Space {
             },
             next_due: self.time() + self.tuning.patience,
         };
+        if self.last.was_futile {
+            self.quota.note_futile_cleaning();
+        }
     }
 }

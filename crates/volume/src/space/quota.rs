@@ -2,11 +2,15 @@
 //!
 //! Only a count of the live blocks tells an overwrite from a new block, and only the manager knows whether
 //! there is more room. So a write is refused only after both have said no since it arrived.
+//!
+//! The holder also asks for loans, and returns them when they are recalled. It sets the parts aside before a commit
+//! offers them, so that no write which it acknowledges meanwhile counts on them.
 
 use std::ops::Range;
 
 use stonework_index::{Index, Usage};
-use stonework_map::Petition;
+use stonework_map::{Loan, LoanDemand, Petition};
+use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 
@@ -14,7 +18,21 @@ use crate::Tuning;
 use crate::committing::commit::Committer;
 use crate::space::Effort;
 use crate::space::charge::{parts_for_pins, quota_parts, quota_with_index};
+use crate::space::garbage::settled_quota_parts;
+use crate::space::rate::Rate;
 use crate::writing::writer::Load;
+
+/// Under a recall, at most so many copies for each written block are put down to the guest.
+const MAX_COPIES_WHILE_RECALLED: u64 = 3;
+
+/// The free parts beyond the reserves.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub parts: u64,
+    /// With so many the guest is not slowed down, and with so many the cleaner can just work.
+    pub wanted: u64,
+    pub least: u64,
+}
 
 /// Whether a write may fill its holes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +69,7 @@ impl Asking {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     Raised,
-    /// The quota has not risen, and covers the need.
+    /// The quota has not risen, but the need may be covered.
     Enough,
     Refused,
 }
@@ -82,6 +100,21 @@ pub struct Quota {
     refused_at: Moment,
     /// No room is asked for before this, unless a write waits for the answer.
     ask_after: Time,
+    needed_at: Option<Time>,
+
+    rate: Rate,
+    /// The blocks that have been written above the commit in flight, and below it.
+    written_blocks: u64,
+    frozen_written_blocks: u64,
+    /// Whether the commit in flight returns parts, and the quota that it keeps.
+    is_returning: bool,
+    kept_parts: u64,
+    /// How many commits have done that, and when the last one landed.
+    returns: u64,
+    returned_at: Moment,
+    /// The levels of the recalls for which the manager has declined parts, and for which cleaning was in vain.
+    declined: Option<u64>,
+    futile: Option<u64>,
 }
 
 impl Quota {
@@ -103,12 +136,22 @@ impl Quota {
             wanted_room: None,
             refused_at: 0,
             ask_after: Time::ZERO,
+            needed_at: None,
+            rate: Rate::default(),
+            written_blocks: 0,
+            frozen_written_blocks: 0,
+            is_returning: false,
+            kept_parts: 0,
+            returns: 0,
+            returned_at: 0,
+            declined: None,
+            futile: None,
         }
     }
 
     /// The sum of the quotas that the holder may count on.
     pub fn parts(&self) -> u64 {
-        quota_parts(&self.segments.session().volume())
+        quota_parts(&self.segments.session().volume()) - self.segments.returned_parts()
     }
 
     /// The usage of the last commit.
@@ -236,6 +279,9 @@ impl Quota {
 
     /// Has a petition sent for these sums of quotas.
     pub fn want(&mut self, needed: u64, wished: u64) {
+        if needed > 0 {
+            self.needed_at = Some(self.time());
+        }
         let (old_needed, old_wished) = self.wanted_room.unwrap_or_default();
         self.wanted_room = Some((needed.max(old_needed), wished.max(old_wished).max(needed)));
     }
@@ -259,11 +305,13 @@ impl Quota {
 
     /// A manager has answered this petition.
     pub fn note_answer(&mut self, asking: Asking) -> Answer {
+        // The manager may have counted parts that the holder has meanwhile returned.
+        let has_fallen = self.is_returning || self.returned_at > asking.sent_at;
         if self.parts() > asking.quota {
             self.ask_after = self.time();
             self.filling = 0;
             Answer::Raised
-        } else if self.parts() < asking.needed {
+        } else if self.parts() < asking.needed && !has_fallen {
             self.refused_at = asking.sent_at;
             Answer::Refused
         } else {
@@ -274,6 +322,7 @@ impl Quota {
     /// A commit is about to take its number.
     pub fn begin_commit(&mut self, effort: Effort) {
         self.began_commit_at = self.moment();
+        self.frozen_written_blocks = std::mem::take(&mut self.written_blocks);
         self.frozen_blocks = std::mem::take(&mut self.new_blocks) + effort.copied_blocks();
     }
 
@@ -293,16 +342,117 @@ impl Quota {
             self.counted = self.began_commit_at..self.moment();
             self.wants_count = false;
         }
-
-        // Only now is the number of live blocks not swollen by overwrites.
-        let (plenty, pinned) = (
-            2 * self.quota_for(usage.unpinned_blocks),
-            volume.pinned_parts(),
-        );
-        let is_cramped =
-            effort == Effort::Clean && plenty > self.parts().saturating_sub(pinned) / 8 * 9;
-        if is_cramped && self.may_ask() {
-            self.want(0, pinned + plenty);
+        (self.declined, self.futile) = (None, self.futile.filter(|_| self.demand().is_some()));
+        if std::mem::take(&mut self.is_returning) {
+            // What the manager has not taken is offered again only along with other commits.
+            self.declined = self.demand().filter(|_| self.parts() > self.kept_parts);
+            self.returned_at = self.moment();
         }
+    }
+
+    // Loans.
+
+    fn demand(&self) -> Option<u64> {
+        match self.segments.session().credentials().demands.loan {
+            LoanDemand::Recall(level_parts) => Some(level_parts),
+            _ => None,
+        }
+    }
+
+    /// How far the quota is above what the manager recalls it to. A holder that has just needed more owes nothing.
+    fn owed_parts(&self) -> u64 {
+        let is_needy = (self.needed_at).is_some_and(|at| self.time() < at + self.tuning.patience);
+        (self.demand().filter(|_| !is_needy)).map_or(0, |level| {
+            self.parts().saturating_sub(level.max(self.quota_with(0)))
+        })
+    }
+
+    /// The owed parts that a commit could return now.
+    fn returnable_parts(&self, room: Room) -> u64 {
+        let owed_parts @ 1.. = self.owed_parts() else {
+            return 0;
+        };
+        let kept_room = if self.demand() == Some(0) {
+            room.least
+        } else {
+            room.wanted
+        };
+        let settled_parts = settled_quota_parts(&self.segments.session().volume());
+        (owed_parts.min(room.parts.saturating_sub(kept_room)))
+            .min(self.parts().saturating_sub(settled_parts))
+    }
+
+    /// Whether a commit is due only to return parts.
+    pub fn should_return(&self, room: Room) -> bool {
+        self.declined != self.demand() && self.returnable_parts(room) > 0
+    }
+
+    /// The owed parts that only cleaning can free. If somebody waits for them, the manager demands that by itself.
+    pub fn parts_to_clean(&self, room: Room) -> u64 {
+        match self.demand() {
+            Some(1..) if self.futile != self.demand() => {
+                self.owed_parts() - self.returnable_parts(room)
+            }
+            _ => 0,
+        }
+    }
+
+    /// A cleaning has gained nothing, so no other is made for the present recall.
+    pub fn note_futile_cleaning(&mut self) {
+        self.futile = self.demand();
+    }
+
+    /// Stops counting on what the commit that is about to begin can return.
+    pub fn set_aside(&mut self, room: Room) {
+        if let parts @ 1.. = self.returnable_parts(room) {
+            self.segments.set_aside(parts);
+            (self.is_returning, self.kept_parts, self.returns) =
+                (true, self.parts(), self.returns + 1);
+        }
+    }
+
+    /// Changes whenever the holder has begun to count on less.
+    pub fn returns(&self) -> u64 {
+        self.returns
+    }
+
+    /// What the commit in flight tells the manager, given what its cleaner has copied. Copies for a recall earn no loan.
+    pub fn report(&self, copied_blocks: u64) -> Loan {
+        let is_recalled =
+            self.demand().is_some() || self.segments.session().credentials().demands.clean;
+        let copied_blocks = match is_recalled {
+            true => copied_blocks.min(MAX_COPIES_WHILE_RECALLED * self.frozen_written_blocks),
+            false => copied_blocks,
+        };
+        Loan {
+            returned: self.segments.returned(),
+            copied_parts: copied_blocks.div_ceil(self.part_blocks),
+            ahead_parts: self.rate.ahead_blocks() / self.part_blocks,
+        }
+    }
+
+    /// Follows the guest's rate, and asks for a loan before a burst has used the free room up.
+    pub fn watch(&mut self, load: &Load) {
+        let written_blocks = load.active.written_blocks;
+        let blocks = written_blocks
+            .saturating_sub(std::mem::replace(&mut self.written_blocks, written_blocks));
+        self.rate.note(blocks, self.time());
+
+        let is_offered = self.segments.session().credentials().demands.loan == LoanDemand::Offer;
+        let wished_parts = self.burst_parts().or(is_offered.then(|| self.parts() + 1));
+        if let Some(parts) = wished_parts.filter(|_| self.may_ask() && !mutant!(asks_for_no_loan)) {
+            self.want(0, parts);
+        }
+    }
+
+    /// The quota that outlasts a second of the guest's burst, if that is more than it has. Any cleaner keeps up with
+    /// two packs in a second, and none can use more than twice the charge.
+    fn burst_parts(&self) -> Option<u64> {
+        let blocks = (self.rate.burst_blocks()).filter(|&it| it > 2 * self.tuning.pack_blocks)?;
+        let lacking_parts = (blocks / self.part_blocks).checked_sub(self.segments.free_parts())?;
+        let most_parts = 2 * self.quota_for(self.usage.unpinned_blocks)
+            + self.segments.session().volume().pinned_parts();
+        let parts = (self.parts() + lacking_parts).min(most_parts);
+        (parts > self.parts() && self.filling <= 0).then_some(parts)
     }
 }

@@ -126,6 +126,7 @@ impl Host {
             flattened_blocks: 0,
             barrier: None,
             repair: Default::default(),
+            loan: Default::default(),
         }
     }
 
