@@ -71,6 +71,11 @@ const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(30);
 /// The steward closes so many logs at once, which bounds its memory.
 const MAX_CLOSES: usize = 32;
 
+/// Sharers pause during a close, and closes share the steward's thread. So a shared log that still works waits while
+/// so many closes are younger than this. Older ones wait for slow disks, and must not hold the others up.
+const MAX_YOUNG_CLOSES: usize = 4;
+const YOUNG_CLOSE_AGE: Duration = Duration::from_millis(250);
+
 /// It flattens a volume only while it has less other work than this, so that closes never wait for that.
 const MAX_FLATTENINGS: usize = 4;
 
@@ -178,6 +183,7 @@ impl Watch {
 struct Settling {
     /// The generation that the steward's follows.
     after: Generation,
+    began_at: Instant,
     progressed_at: Instant,
     stretch: u32,
     has_committed: bool,
@@ -195,6 +201,8 @@ pub(crate) struct Upkeep {
     holder_grace: Duration,
     watches: BTreeMap<VolumeId, Watch>,
     settling: BTreeMap<VolumeId, Settling>,
+    /// The shared logs that wait until the steward is less busy.
+    put_off_closes: BTreeSet<VolumeId>,
     retirements: Retirements,
     exposures: Exposures,
     /// The volumes that should not wait for the next review of all.
@@ -218,6 +226,7 @@ impl Upkeep {
             holder_grace: settings.holder_grace,
             watches: BTreeMap::new(),
             settling: BTreeMap::new(),
+            put_off_closes: BTreeSet::new(),
             retirements: Retirements::default(),
             exposures: Exposures::default(),
             due: BTreeSet::new(),
@@ -374,8 +383,14 @@ impl Upkeep {
         }
     }
 
+    fn is_steward_busy(&self, now: Instant) -> bool {
+        let young = (self.settling.values()).filter(|it| now < it.began_at + YOUNG_CLOSE_AGE);
+        young.count() >= MAX_YOUNG_CLOSES && !mutant!(closes_all_at_once)
+    }
+
     /// Only a stall earns the closers more time. A liar can interrupt a steward that has not stalled.
     fn end_settling(&mut self, id: VolumeId, now: Instant) {
+        (self.due).extend(self.put_off_closes.iter().take(MAX_YOUNG_CLOSES));
         if (self.settling.remove(&id))
             .is_some_and(|it| !it.has_committed && it.has_stalled(STEWARDS_TURN, now))
         {
@@ -427,6 +442,7 @@ impl Upkeep {
         for id in later.into_iter().chain(earlier) {
             let entry = &registry.volumes[&id];
             let is_gone = entry.record.is_deleted || entry.needs_deletion();
+            self.put_off_closes.remove(&id);
             if is_gone && self.settling.remove(&id).is_some() {
                 commands.push(StewardCommand::StopSettling(id));
             }
@@ -467,9 +483,21 @@ impl Upkeep {
                 // A recovery may have replaced the log of which something was demanded.
                 self.retirements.forget(id);
                 match self.need(placer, id) {
-                    // Sharers go on until the steward begins, and its closes have a limit of their own.
+                    // Sharers go on until the steward begins, and its closes have limits of their own.
                     Some(need) if registry.volume(id).log.sharing.is_some() => {
-                        self.demand(registry, id, need, liveness.now())
+                        if need.reason != Reason::Housekeeping
+                            && self.is_steward_busy(liveness.now())
+                        {
+                            self.put_off_closes.insert(id);
+                            continue;
+                        }
+                        self.demand(registry, id, need, liveness.now());
+                        let placer = LogPlacer {
+                            registry,
+                            liveness,
+                            quotas,
+                        };
+                        self.review_closer(placer, watchers, id, commands);
                     }
                     Some(_) => (self.retirements).enqueue(id, candidate(placer, watchers, id)),
                     None => {}
@@ -696,6 +724,7 @@ impl Upkeep {
     ) {
         let settling = Settling {
             after: registry.volume(id).generation,
+            began_at: now,
             progressed_at: now,
             stretch: self.watches.get(&id).map_or(1, Watch::stretch),
             has_committed: false,

@@ -62,6 +62,36 @@ fn the_holders_of_a_wiped_servers_logs_are_told_a_few_at_a_time() {
 }
 
 #[test]
+fn the_shared_logs_of_a_restarted_server_are_closed_a_few_at_a_time() {
+    let mut world = World::new(6);
+    for name in (0..24).map(|it| format!("v{it}")) {
+        world.create(&name, MIB).unwrap();
+        world.share(A, &name);
+        let (offset, data) = (0, vec![1; 4096].into());
+        let write = world.request(A, &name, stonework_volume::Request::Write { offset, data });
+        world.wait_for(write).unwrap();
+    }
+    (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 100);
+    let (old, began, mut most) = (logs(&world, "v"), world.now, 0);
+    world.restart(0);
+    world.run_until(|world| {
+        most = most.max(
+            world
+                .manager
+                .records()
+                .filter(|it| it.log.is_fenced)
+                .count(),
+        );
+        (logs(world, "v").iter().zip(&old)).all(|(new, old)| new != old)
+    });
+    assert!(
+        (1..=4).contains(&most),
+        "a promise is broken: Stall: the sharers of {most} volumes wait for the steward at once"
+    );
+    assert!(world.now - began < 2 * SECOND);
+}
+
+#[test]
 fn the_logs_with_the_fewest_members_go_first() {
     let mut world = World::new(12);
     for host in [A, B] {
