@@ -45,3 +45,8 @@ The switches are in 2c44da09, on the branch `lost/server-batches`.
 - **Holding back frames that only free parts.** They nearly always ride with an Append anyway.
 - **`O_DSYNC` on every write of slots** looks 8% cheaper, but only moves the syncs to kernel threads that the benchmark does not count. It also flushes once for each run of slots, where a piece has 2.5.
 - **The journal's record beside the slot's write** would save a Put one round of the device. A start would have to verify the last parts, and could not tell which those are without a new record, a new format, and holding back the journal's cleaner. It was not built.
+
+## Guests' Puts and the bulk lane
+
+All writes of slots shared one queue with the cleaner's reads, of which the device gets 256 KiB to 1 MiB at a time. A host may have 8 MiB of background work in progress, so a guest's large write could wait for all that.
+Guests' Puts now have a lane of their own, and the two take turns. Going first always would let a stream starve a rebuild, and passing the window would put a stream's megabytes in front of the journal. A test counts the transfers that are passed. The gain in time was not measured alone.

@@ -360,6 +360,7 @@ impl State {
                     epoch,
                     shape,
                     column: Column { evidence, leaves },
+                    priority: request.priority,
                 };
                 self.put(call, put)
             }

@@ -22,6 +22,7 @@ pub struct Put {
     pub epoch: Epoch,
     pub shape: Shape,
     pub column: Column,
+    pub priority: Priority,
 }
 
 impl Put {
@@ -129,7 +130,7 @@ impl Pieces {
         }
 
         let (key, (position, seat)) = (host.key.clone(), seated.seat());
-        let since = seat.since;
+        let (since, priority) = (seat.since, put.priority);
         let check = host.context.compute(move || {
             let checked = put.column.check(&segment.name(), shape, column).ok()?;
             let receipt = Statement::Receipt {
@@ -159,7 +160,9 @@ impl Pieces {
         if !lacking.is_empty() {
             let parts = (0..).zip(checked.parts);
             let parts = parts.filter(|&(part, _)| lacking.contains(part)).collect();
-            let written = self.place.write_parts(segment, (descriptor, column), parts);
+            let written = self
+                .place
+                .write_parts(segment, (descriptor, column), parts, priority);
             if !mutant!(receipts_unsynced) {
                 written.await.map_err(|_| Refusal::OverQuota)?;
             }

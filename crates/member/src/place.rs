@@ -13,7 +13,7 @@ use stonework_seal::PartImage;
 use stonework_segment::Segments;
 use stonework_storage::{Full, Piece};
 use stonework_task::{Session, Signal};
-use stonework_wire::Refusal;
+use stonework_wire::{Priority, Refusal};
 
 use crate::call::Call;
 use crate::host::Host;
@@ -161,8 +161,15 @@ impl Place {
         segment: SegmentId,
         (descriptor, column): (Digest, u8),
         parts: Vec<(u8, PartImage)>,
+        priority: Priority,
     ) -> impl Future<Output = Result<(), Full>> {
-        let written = (self.host.storage).write_parts(segment, descriptor, column, parts);
+        let storage = &self.host.storage;
+        let written = match priority {
+            Priority::Guest => storage.write_parts(segment, descriptor, column, parts),
+            Priority::Background => {
+                storage.write_parts_in_background(segment, descriptor, column, parts)
+            }
+        };
         self.note_change();
         written.inspect(|_| self.note_change())
     }

@@ -13,6 +13,7 @@ use stonework_map::{BLOCK_BYTES, Line, Parts, SegmentId};
 use stonework_mutant::mutant;
 use stonework_seal::PartImage;
 use stonework_task::Signal;
+use stonework_wire::Priority;
 
 use crate::pace::Backoff;
 use crate::pieces::Pieces;
@@ -159,7 +160,8 @@ impl Rebuilder {
         // When the claim ends, reconciliation looks at the segment again.
         let _claim = self.pieces.claim(segment)?;
         let descriptor = lack.line.descriptor;
-        let written = (self.place).write_parts(segment, (descriptor, column), images);
+        let written =
+            (self.place).write_parts(segment, (descriptor, column), images, Priority::Background);
         written.await.ok()?;
 
         (host.damaged).retain(segment, host.damaged.of(segment).without(parts));

@@ -118,6 +118,17 @@ pub trait Storage {
         parts: Vec<(u8, PartImage)>,
     ) -> Pending<Result<(), Full>>;
 
+    /// Like [`Self::write_parts`], for parts that no guest waits for.
+    fn write_parts_in_background(
+        &self,
+        segment: SegmentId,
+        descriptor: Digest,
+        column: u8,
+        parts: Vec<(u8, PartImage)>,
+    ) -> Pending<Result<(), Full>> {
+        self.write_parts(segment, descriptor, column, parts)
+    }
+
     /// Frees those of the parts that are held. A crash may bring them back.
     fn free_parts(&self, segment: SegmentId, parts: Parts);
 

@@ -200,9 +200,9 @@ impl PartStore {
     /// Marks the parts as arriving. The caller runs the future to its end.
     pub fn write(
         self: &Rc<Self>,
+        lane: Lane,
         segment: SegmentId,
-        descriptor: Digest,
-        column: u8,
+        (descriptor, column): (Digest, u8),
         mut images: Vec<(u8, PartImage)>,
     ) -> impl Future<Output = Result<(), Full>> + use<> {
         images.sort_by_key(|&(part, _)| part);
@@ -238,7 +238,7 @@ impl PartStore {
                 column,
                 part: 0,
             };
-            let result = store.store(name, images).await;
+            let result = store.store(lane, name, images).await;
             if result.is_err() {
                 store.uncount(segment, parts.len());
             }
@@ -254,7 +254,12 @@ impl PartStore {
     }
 
     /// `name` is that of any of the parts.
-    async fn store(&self, name: PartName, images: Vec<(u8, PartImage)>) -> Result<(), Full> {
+    async fn store(
+        &self,
+        lane: Lane,
+        name: PartName,
+        images: Vec<(u8, PartImage)>,
+    ) -> Result<(), Full> {
         let slots = self.space.take(images.len()).await.ok_or(Full)?;
         let mut placed: Vec<_> = images
             .iter()
@@ -262,7 +267,7 @@ impl PartStore {
             .zip(slots.iter().copied())
             .collect();
         self.writers.update(|count| count + 1);
-        let written = self.write_slots(name, images, &slots).await;
+        let written = self.write_slots(lane, name, images, &slots).await;
         self.writers.update(|count| count - 1);
         match written {
             Ok(()) => {}
@@ -287,6 +292,7 @@ impl PartStore {
     /// syncs itself.
     async fn write_slots(
         &self,
+        lane: Lane,
         name: PartName,
         images: Vec<(u8, PartImage)>,
         slots: &[Slot],
@@ -318,7 +324,7 @@ impl PartStore {
         };
         let writes = join_all(runs.into_iter().map(|(slot, pieces)| {
             let place = self.files.place_for(durability, slot);
-            self.disk.write_pieces(Lane::Bulk, place, pieces)
+            self.disk.write_pieces(lane, place, pieces)
         }));
         writes.await.into_iter().collect::<io::Result<()>>()?;
         if durability == Durability::OnSync {

@@ -24,7 +24,7 @@ use super::task::{Direction, Done, Task, TaskId, Transfer};
 use crate::error::Fault;
 use crate::options::Traffic;
 
-/// The most that the device is given of [`Lane::Bulk`] at once. More would only queue in front of
+/// The most that the device is given of the two bulk lanes at once. More would only queue in front of
 /// the journal, whose sync also waits for all that the device has cached.
 const MAX_BULK_BYTES: usize = 1 << 20;
 
@@ -50,8 +50,11 @@ pub(crate) enum Lane {
     Journal,
     /// At once.
     Prompt,
-    /// When the device has little other work of this lane.
+    /// When the device has little other bulk work.
     Bulk,
+    /// The same, for what a guest waits for. The two lanes take turns, so a guest does not queue behind a whole
+    /// cleaning, and a stream does not starve a rebuild.
+    GuestBulk,
 }
 
 /// A file, and an offset in it.
@@ -64,6 +67,7 @@ pub(crate) struct ReadMark(TaskId);
 struct Waiter {
     done: oneshot::Sender<Done>,
     bulk_bytes: usize,
+    is_held_back: bool,
     /// How long it has been the device's oldest task.
     waited: Duration,
 }
@@ -73,7 +77,10 @@ struct State {
     next_id: TaskId,
     waiters: FxHashMap<TaskId, Waiter>,
     reads: BTreeSet<TaskId>,
-    held_back: VecDeque<Transfer>,
+    /// Of [`Lane::Bulk`] and of [`Lane::GuestBulk`].
+    held_back: [VecDeque<Transfer>; 2],
+    /// The index of the one whose turn it is.
+    next_lane: usize,
     held_back_bytes: usize,
     reading_until: TaskId,
     bulk_bytes: usize,
@@ -91,7 +98,8 @@ impl Disk {
             next_id: 0,
             waiters: FxHashMap::default(),
             reads: BTreeSet::new(),
-            held_back: VecDeque::new(),
+            held_back: Default::default(),
+            next_lane: 0,
             held_back_bytes: 0,
             reading_until: 0,
             bulk_bytes: 0,
@@ -191,7 +199,8 @@ impl Disk {
         let bytes = transfer.bytes();
         assert!(bytes.is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64));
 
-        let (id, done) = state.add_waiter(if lane == Lane::Bulk { bytes } else { 0 });
+        let is_bulk = matches!(lane, Lane::Bulk | Lane::GuestBulk);
+        let (id, done) = state.add_waiter(if is_bulk { bytes } else { 0 });
         if direction == Direction::Read {
             if lane == Lane::Prompt {
                 state.reading_until = id + READING_TASKS;
@@ -204,9 +213,9 @@ impl Disk {
             state.traffic.written_bytes += bytes as u64;
         }
 
-        if lane == Lane::Bulk {
+        if is_bulk {
             state.held_back_bytes += bytes;
-            state.held_back.push_back(transfer);
+            state.held_back[usize::from(lane == Lane::GuestBulk)].push_back(transfer);
         } else if state.fault.is_none() {
             state.queue.push(Task::Transfer(transfer));
         }
@@ -245,9 +254,8 @@ impl Disk {
         let state = &mut *self.0.borrow_mut();
         while state.fault.is_none()
             && state.bulk_bytes < state.bulk_limit_bytes()
-            && let Some(transfer) = state.held_back.pop_front()
+            && let Some(transfer) = state.take_held_back()
         {
-            state.held_back_bytes -= transfer.bytes();
             state.bulk_bytes += transfer.bytes();
             state.queue.push(Task::Transfer(transfer));
         }
@@ -274,9 +282,7 @@ impl Disk {
     /// Lets time pass for the tasks that the device has. Those that are held back only wait their turn.
     pub fn tick(&self, elapsed: Duration) {
         let state = &mut *self.0.borrow_mut();
-        let first_held_back = state.held_back.front().map_or(TaskId::MAX, |it| it.id);
-        let begun = (state.waiters.iter_mut())
-            .filter(|(id, it)| it.bulk_bytes == 0 || **id < first_held_back);
+        let begun = state.waiters.iter_mut().filter(|(_, it)| !it.is_held_back);
         state.is_hung = begun.min_by_key(|(id, _)| **id).is_some_and(|(_, oldest)| {
             oldest.waited += elapsed.min(MAX_TICK);
             oldest.waited > MAX_TASK_TIME
@@ -313,6 +319,16 @@ impl Disk {
 }
 
 impl State {
+    fn take_held_back(&mut self) -> Option<Transfer> {
+        let lane = self.next_lane ^ usize::from(self.held_back[self.next_lane].is_empty());
+        let transfer = self.held_back[lane].pop_front()?;
+        self.next_lane = lane ^ 1;
+        self.held_back_bytes -= transfer.bytes();
+        let waiter = self.waiters.get_mut(&transfer.id);
+        waiter.expect("it has yet to end").is_held_back = false;
+        Some(transfer)
+    }
+
     fn bulk_limit_bytes(&self) -> usize {
         match self.next_id < self.reading_until {
             true => (self.held_back_bytes / BACKLOG_FRACTION).clamp(MIN_BULK_BYTES, MAX_BULK_BYTES),
@@ -329,6 +345,7 @@ impl State {
             Waiter {
                 done,
                 bulk_bytes,
+                is_held_back: bulk_bytes > 0,
                 waited: Duration::ZERO,
             },
         );

@@ -96,6 +96,29 @@ fn a_lone_column_is_durable_without_a_sync_and_others_share_one() {
 }
 
 #[test]
+fn a_guests_column_and_the_background_each_pass_the_others_queue() {
+    for is_guests in [true, false] {
+        let rig = Rig::new();
+        rig.promise(400, 0);
+        rig.settle();
+        let write = |is_guests, id| match (is_guests, images(id, Parts::first(2))) {
+            (true, parts) => rig.write_parts(id, DESCRIPTOR, COLUMN, parts),
+            (false, parts) => rig.write_parts_in_background(id, DESCRIPTOR, COLUMN, parts),
+        };
+        let _queue = Vec::from_iter((1..=100).map(|number| write(!is_guests, segment(number))));
+        rig.turn();
+
+        let _late = write(is_guests, segment(0));
+        let is_held = |number| !rig.piece(segment(number)).unwrap().held.is_empty();
+        while !is_held(0) {
+            rig.disk.step_in_order();
+            rig.turn();
+        }
+        assert!((1..=100).filter(|&number| is_held(number)).count() < 40);
+    }
+}
+
+#[test]
 fn the_journals_cleaner_does_not_read_the_dead_entries_around_a_live_row() {
     let rig = Rig::new();
     rig.settle();
