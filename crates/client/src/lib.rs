@@ -63,6 +63,8 @@ pub use open_error::OpenError;
 pub use poll::poll;
 pub use runtime::Runtime;
 pub use stonework_map::{Access, ServerId};
-pub use stonework_volume::{Counters, Data, Difference, Error, Progress, Reply, Request, Span};
+pub use stonework_volume::{
+    CensusMemory, Counters, Data, Difference, Error, Progress, Reply, Request, Span,
+};
 pub use uplink::{Helpers, Uplink};
 pub use volume::{Pending, Volume};

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use stonework_links::ServerLinks;
 use stonework_map::{Access, Credentials, Declined, Petition, ServerId};
 use stonework_task::{Context, Driver, PetitionId, Task, Time, first};
-use stonework_volume::{Counters, Error, Progress, Reply, Request, Resources};
+use stonework_volume::{CensusMemory, Counters, Error, Progress, Reply, Request, Resources};
 
 use crate::attachment::{Attachment, RELEASE_TIMEOUT, Stage, Subject};
 use crate::counters::add_counters;
@@ -45,17 +45,19 @@ pub struct NetworkBuilder {
     mailbox: Mailbox,
     inbox: Receiver<(Attachment, Message)>,
     memory_bytes: usize,
+    census_memory: CensusMemory,
 }
 
 impl NetworkBuilder {
     /// The sockets are registered in the poll of `registry`, under tokens whose highest bit is set.
     /// `waker` must cause a turn. The volumes share about `memory_bytes` for their caches and their
-    /// unpacked writes.
+    /// unpacked writes. Large ones also draw on `census_memory`.
     pub fn new(
         registry: &mio::Registry,
         uplink: &Uplink,
         waker: Waker,
         memory_bytes: usize,
+        census_memory: CensusMemory,
     ) -> io::Result<Self> {
         let (mailbox, inbox) = Mailbox::new(waker.clone());
         let mut links = ServerLinks::new(registry, uplink.key(), Instant::now())?;
@@ -69,6 +71,7 @@ impl NetworkBuilder {
             mailbox,
             inbox,
             memory_bytes,
+            census_memory,
         })
     }
 
@@ -87,7 +90,8 @@ impl NetworkBuilder {
         let driver = self.uplink.driver(self.waker);
         Network {
             volumes: FxHashMap::default(),
-            resources: Resources::new(driver.context(), self.memory_bytes),
+            resources: Resources::new(driver.context(), self.memory_bytes)
+                .with_census_memory(&self.census_memory),
             driver,
             links: self.links,
             reporter: self.uplink.reporter(),

@@ -34,6 +34,9 @@ use crate::wait_reporter::WaitReporter;
 /// What one node's volumes may take for their caches and their unpacked writes.
 const NODE_MEMORY_BYTES: usize = 256 << 20;
 
+/// What they may take for their cleaning, which is reached if they store 16 TiB.
+const NODE_CENSUS_BYTES: usize = 1536 << 20;
+
 /// How often to look for requests that hang.
 const INSPECT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -146,7 +149,13 @@ impl Runtime {
         let node = self.0.last_node.fetch_add(1, Ordering::Relaxed);
         let runtime = Arc::downgrade(&self.0);
         let waker = Waker::from(Arc::new(NodeWaker { runtime, node }));
-        let builder = NetworkBuilder::new(&self.0.registry, &uplink, waker, NODE_MEMORY_BYTES)?;
+        let builder = NetworkBuilder::new(
+            &self.0.registry,
+            &uplink,
+            waker,
+            NODE_MEMORY_BYTES,
+            crate::CensusMemory::new(NODE_CENSUS_BYTES),
+        )?;
         let mailbox = builder.mailbox();
         self.send_command(
             node,

@@ -322,7 +322,13 @@ impl Config {
 
     /// What the volumes of one worker share, for their caches and their unpacked writes.
     pub(crate) fn volume_bytes(&self) -> usize {
-        (MIN_VOLUME_BYTES + self.rest_bytes() / 2 / self.worker_count() as u64) as usize
+        let further_bytes = self.rest_bytes() / 2 - self.census_bytes();
+        (MIN_VOLUME_BYTES + further_bytes / self.worker_count() as u64) as usize
+    }
+
+    /// What large volumes may reserve for their cleaning, out of the volumes' half.
+    pub(crate) fn census_bytes(&self) -> u64 {
+        self.rest_bytes() / 2 / 3
     }
 
     pub(crate) fn tls_policy(&self) -> TlsPolicy {

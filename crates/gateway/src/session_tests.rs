@@ -108,7 +108,7 @@ fn attachment() -> stonework_client::Attachment {
     };
     let manager = ManagerClient::new(key.clone(), address);
     let uplink = Uplink::new(&Helpers::start().unwrap(), key, manager);
-    let (worker, _) = WorkerHandle::new(&uplink, 0).unwrap();
+    let (worker, _) = WorkerHandle::new(&uplink, 0, Default::default()).unwrap();
     let attachment = worker.mailbox.open(&listed(1), credentials);
     attachment.note_claim();
     attachment

@@ -8,7 +8,7 @@ use std::task::{Wake, Waker};
 
 use mio::Token;
 use stonework_client::network::NetworkBuilder;
-use stonework_client::{Alarm, Mailbox, Uplink};
+use stonework_client::{Alarm, CensusMemory, Mailbox, Uplink};
 use stonework_observe::SharedSnapshot;
 
 use crate::connections::{ConnectionPermit, WAKER};
@@ -50,11 +50,16 @@ pub(crate) struct WorkerHandle {
 
 impl WorkerHandle {
     /// The worker's volumes will share `volume_bytes` of memory.
-    pub fn new(uplink: &Uplink, volume_bytes: usize) -> io::Result<(Self, WorkerSeed)> {
+    pub fn new(
+        uplink: &Uplink,
+        volume_bytes: usize,
+        census_memory: CensusMemory,
+    ) -> io::Result<(Self, WorkerSeed)> {
         let poll = mio::Poll::new()?;
         let alarm = Arc::new(Alarm::new(poll.registry(), WAKER)?);
         let waker = Waker::from(alarm.clone());
-        let network = NetworkBuilder::new(poll.registry(), uplink, waker, volume_bytes)?;
+        let network =
+            NetworkBuilder::new(poll.registry(), uplink, waker, volume_bytes, census_memory)?;
 
         let (sender, commands) = mpsc::channel();
         let handle = Self {

@@ -40,8 +40,10 @@ impl WorkerPool {
     ) -> io::Result<Self> {
         let mut workers = Vec::new();
         let mut seeds = Vec::new();
+        let census_memory = stonework_client::CensusMemory::new(config.census_bytes() as usize);
         for _ in 0..config.worker_count() {
-            let (handle, seed) = WorkerHandle::new(uplink, config.volume_bytes())?;
+            let (handle, seed) =
+                WorkerHandle::new(uplink, config.volume_bytes(), census_memory.clone())?;
             workers.push(handle);
             seeds.push(seed);
         }

@@ -8,6 +8,7 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use stonework_map::{Line, Mark, SegmentId, Volume, VolumeId};
 
+use crate::CensusMemory;
 use crate::census::Census;
 use crate::cleaner::Bookmark;
 use crate::page::{Page, Pointer};
@@ -68,6 +69,7 @@ struct KeptCensus {
     mark: Mark,
     root: Vec<u8>,
     census: Census,
+    /// What it takes beyond its volume's reservation.
     bytes: usize,
 }
 
@@ -81,6 +83,7 @@ struct State {
     /// Only a volume that is too large for one commit's census has one.
     bookmarks: FxHashMap<VolumeId, Bookmark>,
     last_lineage: u64,
+    census_memory: CensusMemory,
 }
 
 impl State {
@@ -108,6 +111,7 @@ impl PageCache {
             censuses: VecDeque::new(),
             bookmarks: FxHashMap::default(),
             last_lineage: 0,
+            census_memory: CensusMemory::default(),
         })))
     }
 
@@ -115,7 +119,16 @@ impl PageCache {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// The memory that is in use.
+    /// Lets the censuses of large volumes take this memory too.
+    pub fn lend(&self, memory: &CensusMemory) {
+        self.state().census_memory = memory.clone();
+    }
+
+    pub(crate) fn census_memory(&self) -> CensusMemory {
+        self.state().census_memory.clone()
+    }
+
+    /// The memory that is in use, apart from what is lent.
     pub fn used_bytes(&self) -> usize {
         let state = self.state();
         state.items.weight() as usize + state.census_bytes()
@@ -187,18 +200,35 @@ impl PageCache {
         ((kept.mark, &kept.root) == (volume.view.mark, &volume.view.root)).then_some(kept.census)
     }
 
-    /// Keeps a census for the commit that follows the one with this mark and root, unless others need the room.
-    pub(crate) fn keep_census(&self, volume: VolumeId, mark: Mark, root: Vec<u8>, census: Census) {
+    pub(crate) fn forget_census(&self, volume: VolumeId) {
+        let state = &mut *self.state();
+        state.censuses.retain(|kept| kept.volume != volume);
+        state.resize();
+    }
+
+    /// Keeps a census for the commit that follows the one with this mark and root, unless others need the room
+    /// that it takes beyond its reservation.
+    pub(crate) fn keep_census(
+        &self,
+        volume: VolumeId,
+        mark: Mark,
+        root: Vec<u8>,
+        census: Census,
+        reserved_bytes: usize,
+    ) {
         let state = &mut *self.state();
         state.censuses.push_back(KeptCensus {
-            bytes: census.memory_bytes() + root.len(),
+            bytes: (census.memory_bytes() + root.len()).saturating_sub(reserved_bytes),
             volume,
             mark,
             root,
             census,
         });
-        while state.censuses.len() > 1 && state.census_bytes() > state.budget_bytes / 2 {
-            state.censuses.pop_front();
+        while state.census_bytes() > state.budget_bytes / 2
+            && let Some(oldest) =
+                (state.censuses.iter()).position(|kept| kept.bytes > 0 && kept.volume != volume)
+        {
+            state.censuses.remove(oldest);
         }
         state.resize();
     }

@@ -54,6 +54,8 @@ pub(crate) struct Census {
     pub dead: Vec<(SegmentId, Parts)>,
     /// The parts with few live blocks, by their rank.
     pub data_victims: VecDeque<Victim>,
+    /// How many of those there were at first.
+    pub chosen_victims: usize,
     /// The parts that have only pages, and are at most half full.
     pub page_victims: Vec<Victim>,
     /// Set from the census that begins a renewal, until that has ended.
@@ -165,6 +167,8 @@ pub(crate) struct Survey {
     victims: Option<Vec<Victim>>,
     /// The last segment of the window, unless it reaches the end of the catalogs.
     window_end: Option<SegmentId>,
+    /// The steps that have both walks end before the last census's victims do, for each commit that copies.
+    pub steps_per_lot: u64,
     /// The present walk has passed the blocks below this.
     position: u64,
     /// The blocks that the first walk has found, and those written since it began.
@@ -186,6 +190,7 @@ impl Survey {
             parts: Vec::new(),
             victims: None,
             window_end: None,
+            steps_per_lot: 0,
             position: 0,
             live_blocks: 0,
             pinned: (pinned_through, 0),
@@ -259,6 +264,7 @@ impl Survey {
         }
         let (pages, data): (Vec<_>, Vec<_>) =
             victims.into_iter().partition(|victim| victim.blocks() == 0);
+        census.chosen_victims = data.len();
         (census.page_victims, census.data_victims) = (pages, data.into());
         Some(self.live_blocks)
     }

@@ -21,6 +21,12 @@ use crate::writer;
 const INDEX_BYTES_PER_CHANGE: u64 = 256;
 const PARTS_PER_CHANGE: u64 = 16;
 
+/// About what the index takes for each step of a walk.
+const INDEX_BYTES_PER_STEP: u64 = 8;
+
+/// A commit that copies may walk so many times as far as another, to end a census in time.
+const MAX_STEPS_FACTOR: u64 = 16;
+
 /// A commit that must be quick takes a census only if it costs less than this, which is an index of
 /// about a MiB.
 const MAX_QUICK_COST: u64 = 4096;
@@ -292,7 +298,25 @@ impl Cleaner<'_> {
         let gain = (census.data_victims.len() as u64).saturating_sub(parts);
         let room = self.copy_parts() + self.ahead_parts();
         let has_enough = gain > 0 && room > 0 && (gain >= wanted_parts || parts >= room);
-        is_due || !has_enough
+
+        // A census that takes many commits must begin while there is still something to copy.
+        let is_running_low = self.census_steps() > self.limits.steps
+            && census.data_victims.len() <= census.chosen_victims / 2;
+        is_due || !has_enough || is_running_low
+    }
+
+    /// About the steps of both walks.
+    fn census_steps(&self) -> u64 {
+        self.tree.bytes() / INDEX_BYTES_PER_STEP * 2
+    }
+
+    /// See [`Survey::steps_per_lot`].
+    fn steps_per_lot(&self, census: &Census) -> u64 {
+        let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
+        let lot_blocks = self.copy_parts().max(self.ahead_parts()) * self.tree.part_blocks();
+        let lots = blocks.checked_div(lot_blocks).unwrap_or(0);
+        let steps = self.census_steps().checked_div(lots).unwrap_or(0);
+        steps.min(MAX_STEPS_FACTOR * self.limits.steps)
     }
 
     async fn survey(
@@ -320,13 +344,15 @@ impl Cleaner<'_> {
                 if self.renewed_blocks > 0 && cleaned.has_begun_census {
                     census.renewal.get_or_insert_default();
                 }
-                Survey::begin(
+                let mut survey = Survey::begin(
                     self.tree,
                     progress.bookmark.window_start,
                     self.limits.window_bytes,
                     self.pinned_through(),
                 )
-                .await
+                .await;
+                survey.steps_per_lot = self.steps_per_lot(census);
+                survey
             }
             None => return,
         };
@@ -352,6 +378,7 @@ impl Cleaner<'_> {
             true => context.now() + MAX_CLOSING_WALK,
             false => Duration::MAX,
         };
+        let steps = steps.max(survey.steps_per_lot * u64::from(may_copy));
         let allowance = Allowance { steps, until };
         let walks = survey.advance(self.tree, self.changes, goal, allowance, census);
         cleaned.live_blocks = walks.await;

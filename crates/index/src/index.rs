@@ -18,6 +18,7 @@ use stonework_task::{Session, first};
 use stonework_wire::Priority;
 
 use crate::backend::{Backend, Servers};
+use crate::census_memory::Reservation;
 use crate::cleaner::{Cleaner, Limits, Progress};
 use crate::copy::Haste;
 use crate::difference::{Comparison, Difference};
@@ -54,6 +55,7 @@ struct State {
     progress: Cell<Progress>,
     haste: Rc<Cell<Haste>>,
     ahead: Cell<Option<Ahead>>,
+    reservation: RefCell<Reservation>,
     /// With the snapshot of the last difference. Differences take turns, which bounds their memory.
     comparison: Mutex<Option<(PinId, Comparison)>>,
 }
@@ -102,6 +104,7 @@ impl Index {
             session: session.clone(),
             limits,
             twin: Default::default(),
+            reservation: Reservation::new(tree.volume(), &tree.cache).into(),
             tree: Rc::new(tree).into(),
             pending: Default::default(),
             progress: Default::default(),
@@ -244,6 +247,11 @@ impl Index {
         let mut progress = self.0.progress.take();
         progress.bookmark = tree.cache.bookmark(volume.id);
 
+        if cleaning.may_copy() {
+            let stored_blocks = tree.parts().saturating_mul(tree.part_blocks());
+            (self.0.reservation.borrow_mut()).grow(stored_blocks, self.0.limits);
+        }
+
         let mut root = count_changes(tree.root, &extents, &volume);
         let cleaner = Cleaner {
             tree: &tree,
@@ -254,7 +262,7 @@ impl Index {
             cleaning,
             haste: &self.0.haste,
             renewed_blocks,
-            limits: self.0.limits,
+            limits: self.0.reservation.borrow().limits(self.0.limits),
         };
         let mut cleaned = cleaner.run(&mut census, &mut progress, ahead).await;
         cleaned.pages.extend(batch.pages);
@@ -296,8 +304,13 @@ impl Index {
         let has_more = cleaner.has_more(&drops, taken_parts, &census, &mut progress);
 
         if !census.is_empty() {
-            tree.cache
-                .keep_census(volume.id, mark, root.encode(), census);
+            tree.cache.keep_census(
+                volume.id,
+                mark,
+                root.encode(),
+                census,
+                self.0.reservation.borrow().bytes(),
+            );
         }
         tree.cache.keep_bookmark(volume.id, progress.bookmark);
         self.0.progress.set(progress);

@@ -25,6 +25,7 @@
 mod backend;
 mod cache;
 mod census;
+mod census_memory;
 mod cleaner;
 mod copy;
 mod difference;
@@ -52,6 +53,7 @@ use std::ops::Range;
 use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
 pub use cache::PageCache;
+pub use census_memory::CensusMemory;
 pub use difference::Difference;
 pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
 pub use root::Hints;

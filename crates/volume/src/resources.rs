@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use stonework_catalog::NodeCache;
-use stonework_index::PageCache;
+use stonework_index::{CensusMemory, PageCache};
 use stonework_segment::Peers;
 use stonework_task::{Context, Window};
 
@@ -37,5 +37,11 @@ impl Resources {
             answers: Window::new((memory_bytes / 2).clamp(MIN_ANSWER_BYTES, MAX_ANSWER_BYTES)),
             budget: Budget::new(8 * sixteenth),
         }
+    }
+
+    /// Lets large volumes reserve some of this memory too, for their cleaning.
+    pub fn with_census_memory(self, memory: &CensusMemory) -> Self {
+        self.pages.lend(memory);
+        self
     }
 }

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use super::rig::{Setup, credentials, first_record, manager};
 use super::servers::VOLUME;
 use crate::backend::{Attempt, Backend};
 use crate::cleaner::Limits;
-use crate::{Changes, Cleaning, Found, Index, PageCache, Target};
+use crate::{CensusMemory, Changes, Cleaning, Found, Index, PageCache, Target};
 
 const CODE: Code = Code::ALL[0];
 const COMMIT_BLOCKS: u64 = 1 << 18;
@@ -286,48 +287,91 @@ impl Holder {
     }
 }
 
-/// Overwrites an eighth of a volume, and counts what the cleaner then fetches. Its victims have a 200th
-/// of the usual memory, so the volume stands for one that is 200 times as large.
-fn assert_cheap_cleaning(blocks: u64) {
+/// How the live blocks of a victim lie.
+#[derive(Clone, Copy, Debug)]
+enum Ageing {
+    /// An eighth of a volume that was written in order has been overwritten.
+    Light,
+    /// All has been written at random, and a quarter once more. Each block of a part has another leaf.
+    Scattered,
+}
+
+/// The fetches of pages and nodes for each block that the cleaner copies. Its thread's cache holds next to
+/// nothing of the index, as in a volume that is 200 times as large.
+fn cleaning_cost(blocks: u64, ageing: Ageing, memory: &CensusMemory) -> f64 {
     let (holder, rng) = (Holder::new(blocks), &mut ChaCha8Rng::seed_from_u64(1));
-    let index = holder.open(80 << 20);
-    holder.fill(&index);
-    holder.scatter(&index, rng, blocks / 8, Cleaning::default());
+    let index = holder.open(1 << 30);
+    match ageing {
+        Ageing::Light => {
+            holder.fill(&index);
+            holder.scatter(&index, rng, blocks / 8, Cleaning::default());
+        }
+        Ageing::Scattered => {
+            let order = rand::seq::index::sample(rng, blocks as usize, blocks as usize).into_vec();
+            for picks in order.chunks(order.len() / 256) {
+                let mut runs = Vec::from_iter(picks.iter().map(|&it| it as u64..it as u64 + 1));
+                runs.sort_unstable_by_key(|run| run.start);
+                holder.commit(&index, &runs, Cleaning::default());
+            }
+            (0..64)
+                .for_each(|_| _ = holder.scatter(&index, rng, blocks / 256, Cleaning::default()));
+        }
+    }
 
     let (servers, cache) = (holder.servers.clone(), PageCache::new(128 << 10));
+    cache.lend(memory);
     let limits = Limits {
         victim_bytes: 16 << 10,
-        ..Limits::new(25 << 20)
+        window_bytes: 32 << 10,
+        steps: blocks / 16,
+        ..Limits::new(0)
     };
     let index = Index::with_backend(&holder.session, servers, &cache, limits);
     let cleaning = Cleaning {
-        wanted_parts: 64,
-        allowed_parts: 256,
+        wanted_parts: u64::MAX,
+        allowed_parts: blocks / 64 / 512,
+        ahead_parts: blocks / 64 / 512,
         ..Cleaning::default()
     };
     let copied = &holder.servers.copied_blocks;
-    holder.servers.fetches.take();
-    for _ in 0..8 {
-        holder.scatter(&index, rng, 1, cleaning);
-    }
-
-    // A copy may need its leaf twice: to see that the block is live, and to point at the new place.
-    let cost = holder.servers.fetches.get() as f64 / copied.get() as f64;
-    println!("{cost:.1} fetches for each of {} copies", copied.get());
-    assert!(copied.get() > 0);
-    assert!(cost < 6.0, "finding garbage costs far more than copying");
+    let clean = |share: u64, rng: &mut ChaCha8Rng| {
+        (holder.servers.fetches.take(), copied.take());
+        while copied.get() < blocks / share {
+            holder.scatter(&index, rng, 1, cleaning);
+        }
+        holder.servers.fetches.get() as f64 / copied.get() as f64
+    };
+    // The first census has no copies beside it.
+    clean(128, rng);
+    clean(if memory.0.load(Relaxed) > 0 { 12 } else { 128 }, rng)
 }
 
 #[test]
-fn cleaning_takes_few_fetches_for_a_copy() {
-    assert_cheap_cleaning(1 << 20);
-}
-
-/// An open bug: each census walks the whole index, for as many victims as a fixed memory holds.
-#[test]
-#[should_panic(expected = "finding garbage costs far more than copying")]
 fn cleaning_takes_few_fetches_for_a_copy_in_a_huge_volume() {
-    assert_cheap_cleaning(1 << 22);
+    for (blocks, ageing) in [(1 << 22, Ageing::Light), (1 << 20, Ageing::Scattered)] {
+        let cost = cleaning_cost(blocks, ageing, &CensusMemory::new(1 << 30));
+        assert!(cost <= 1.5, "{ageing:?}: {cost:.2} fetches for each copy");
+    }
+}
+
+#[test]
+fn a_volume_gives_its_census_memory_back() {
+    let memory = CensusMemory::new(1 << 30);
+    cleaning_cost(1 << 19, Ageing::Light, &memory);
+    assert_eq!(memory.0.load(Relaxed), 1 << 30);
+}
+
+#[test]
+#[ignore = "prints measurements"]
+fn measure_cleaning_costs() {
+    for ageing in [Ageing::Light, Ageing::Scattered] {
+        for (gib, bytes) in [(4, 0), (16, 0), (4, 1 << 30), (16, 1 << 30), (64, 1 << 30)] {
+            let cost = cleaning_cost(gib << 18, ageing, &CensusMemory::new(bytes));
+            println!(
+                "{ageing:?}, {gib} GiB, {bytes} bytes to reserve: {cost:.2} fetches for each copy"
+            );
+        }
+    }
 }
 
 #[test]
