@@ -155,7 +155,7 @@ impl Cleaner<'_> {
         let renewal = census.renewal.as_mut().filter(|_| self.renewed_blocks > 0);
         let moved = if let Some(ahead) = ahead {
             (census.data_victims).retain(|it| !ahead.victims.contains(&(it.segment, it.part)));
-            ahead.finish(changes, self.pinned_through()).await
+            ahead.finish(self.pinned_through()).await
         } else if let Some(Renewal { victims, .. }) = renewal {
             let lot = Lot::take(tree, changes, victims, u64::MAX, self.renewed_blocks).await;
             let moved = lot.copy(tree, self.mark, self.haste).await;

@@ -137,15 +137,6 @@ pub(crate) fn gaps(extents: &[Extent], blocks: Range<u64>) -> Vec<Range<u64>> {
         .collect()
 }
 
-/// Those blocks of `lower` that `upper` does not hide. Both ascend.
-pub(crate) fn without(lower: &[Extent], upper: &[Extent]) -> Vec<Extent> {
-    let pieces = lower.iter().flat_map(|extent| {
-        let visible = gaps_within(upper, extent.start..extent.end);
-        visible.into_iter().map(|blocks| extent.within(blocks))
-    });
-    pieces.collect()
-}
-
 /// The same as [`gaps`], for a few blocks among many extents.
 pub(crate) fn gaps_within(extents: &[Extent], blocks: Range<u64>) -> Vec<Range<u64>> {
     let first = extents.partition_point(|e| e.end <= blocks.start);

@@ -13,6 +13,7 @@ use stonework_catalog::Catalogs;
 use stonework_map::{
     CatalogChange, Certificate, Certified, Line, Mark, Parts, PinId, SegmentId, Volume,
 };
+use stonework_mutant::mutant;
 use stonework_segment::Segments;
 use stonework_task::{Session, first};
 use stonework_wire::Priority;
@@ -271,7 +272,11 @@ impl Index {
             root.churn_blocks = 0;
         }
 
-        let mut extents = overlay(cleaned.extents.iter().copied(), &extents);
+        // Copies that were made ahead may be of blocks that the guest has changed since.
+        let mut extents = match mutant!(keeps_overwritten_copies) {
+            true => overlay(extents.iter().copied(), &cleaned.extents),
+            false => overlay(cleaned.extents.iter().copied(), &extents),
+        };
         let ahead = cleaner.go_ahead(&mut census, &cleaned, &extents).await;
         let ahead_parts = (ahead.as_ref()).map(|it| it.blocks.div_ceil(tree.part_blocks()));
         self.0.ahead.set(ahead);
@@ -294,9 +299,8 @@ impl Index {
             since.changed_blocks *= u64::from(!cleaned.has_ended_renewal);
         }
 
-        let copies = named_parts(cleaned.segments, &cleaned.extents);
-        let taken_parts = index_parts + parts_of(&copies);
-        adds.extend(copies);
+        let taken_parts = index_parts + parts_of(&cleaned.segments);
+        adds.extend(cleaned.segments);
         let live_blocks =
             (root.live_blocks).min((tree.parts() + parts_of(&adds)) * tree.part_blocks());
         let mut lines: Vec<_> = adds.iter().map(|added| added.line).collect();

@@ -2,21 +2,20 @@
 //!
 //! A commit can empty a lot itself. But the disks would then rest while it takes a census, stores the index and
 //! collects its votes. So a commit may also look up the next lot, which is copied meanwhile, **ahead** of the
-//! commit that drops it. The guest may overwrite a block in between, so that commit leaves out the copies of
-//! all that it changes.
+//! commit that drops it. The guest may overwrite a block in between, so that commit's changes hide
+//! the copies.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use stonework_map::{CatalogChange, Mark, SegmentId};
-use stonework_mutant::mutant;
 use stonework_task::Task;
 use stonework_wire::Priority;
 
 use crate::census::Victim;
 use crate::copy::{Copies, Haste, Originals, copy, neighbours_together};
-use crate::extent::{Extent, gaps_within, without};
+use crate::extent::{Extent, gaps_within};
 use crate::tree::Tree;
 use crate::walk::{Sight, Walk};
 
@@ -144,15 +143,12 @@ impl Ahead {
         })
     }
 
-    /// The copies that the next commit can use, given its changes and the newest pin.
-    pub async fn finish(self, changes: &[Extent], pinned_through: Option<Mark>) -> Moved {
-        let mut moved = self.task.await;
+    /// The copies that the next commit can use, given the newest pin.
+    pub async fn finish(self, pinned_through: Option<Mark>) -> Moved {
+        let moved = self.task.await;
         // The copy of a pinned block takes space and frees none.
         if (self.victims.iter()).any(|(segment, _)| Some(segment.mark) <= pinned_through) {
             return Moved::default();
-        }
-        if !mutant!(keeps_overwritten_copies) {
-            moved.copies.extents = without(&moved.copies.extents, changes);
         }
         moved
     }

@@ -199,11 +199,7 @@ fn assert_cheap_snapshot(overwrites: u64, size_parts: u64, tuning: Tuning) {
         story.commit(holder);
         story.heartbeats(Story::ALL);
 
-        let parts = story.stored_parts(0);
-        assert!(
-            parts <= 2 * DATA_PARTS,
-            "a snapshot keeps more than twice what has changed: {parts} parts for {DATA_PARTS}"
-        );
+        story.must_fit(story.stored_parts(0), 2 * DATA_PARTS);
     });
 }
 
