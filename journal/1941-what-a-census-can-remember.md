@@ -29,3 +29,5 @@ None of these was built, and the figures are calculated for a fully fragmented 1
 The last looks best. With any of them, the next walk must also run while the last one's victims are copied, or the guest waits for all of it.
 
 Reads that are spread over 16 TiB still take about four requests on such a worker. Nothing was tried for that.
+
+The first cure [was built later](3382-a-census-in-step-with-its-volume.md), and the bug is closed.
