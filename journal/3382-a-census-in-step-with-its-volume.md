@@ -28,7 +28,7 @@ The first volume to ask is served first. One that gets less than a quarter of it
 | light, with 16 KiB for victims | 3.00 | 12.6 | |
 | light, in step | 0.34 | 0.32 | 0.35 |
 | scattered, with 16 KiB | 4.94 | 19.4 | |
-| scattered, in step | 0.78 | 0.64 | SCATTERED64 |
+| scattered, in step | 0.78 | 0.64 | 0.64 |
 
 The walks take 0.3 at any size. The rest is for seeing whether a victim's blocks are still live, and for rewriting their leaves.
 

@@ -484,6 +484,8 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3340](3340-neighbouring-releases-work-together.md) | Neighbouring releases work together |
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3361](3361-spare-space-is-lent-by-copies.md) | Spare space is lent by copies |
+| [3380](3380-what-slow-writes-wait-for.md) | What slow writes wait for |
+| [3382](3382-a-census-in-step-with-its-volume.md) | A census in step with its volume |
 | [3400](3400-what-a-gateways-worker-spends-its-time-on.md) | What a gateway's worker spends its time on |
 | [3401](3401-a-crew-of-threads-runs-a-workers-errands.md) | A crew of threads runs a worker's errands |
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |

@@ -57,6 +57,9 @@ pub(crate) struct Walk<'a> {
     shown_below: [u64; MAX_LEVEL as usize + 1],
     /// The pages that were fetched, each with its end. A small cache may not keep them.
     held: Vec<(u64, Pointer, Option<Arc<Page>>)>,
+    /// A long walk's last page of each level. It comes back to those after each extent of a delta and for
+    /// each range, and the guests' lookups share the cache's lock.
+    last: Vec<Option<(Pointer, Arc<Page>)>>,
 }
 
 impl<'a> Walk<'a> {
@@ -68,6 +71,10 @@ impl<'a> Walk<'a> {
             position: 0,
             shown_below: Default::default(),
             held: Vec::new(),
+            last: match priority {
+                Priority::Guest => Vec::new(),
+                Priority::Background => vec![None; MAX_LEVEL as usize + 1],
+            },
         }
     }
 
@@ -191,11 +198,21 @@ impl<F: FnMut(Sight)> Pass<'_, '_, F> {
         self.emit_run(position..blocks.end, Value::Hole)
     }
 
-    fn page(&self, pointer: &Pointer) -> Option<Option<Arc<Page>>> {
-        self.walk.tree.cached_page(pointer).or_else(|| {
+    fn page(&mut self, pointer: &Pointer) -> Option<Option<Arc<Page>>> {
+        let last = self.walk.last.get_mut(usize::from(pointer.site.level));
+        if let Some(Some((known, page))) = &last
+            && known == pointer
+        {
+            return Some(Some(page.clone()));
+        }
+        let page = self.walk.tree.cached_page(pointer).or_else(|| {
             let held = self.walk.held.iter().find(|(_, held, _)| held == pointer);
             held.map(|(_, _, page)| page.clone())
-        })
+        })?;
+        if let Some(last) = last {
+            *last = page.clone().map(|page| (*pointer, page));
+        }
+        Some(page)
     }
 
     fn miss(&mut self, end: u64, pointer: Pointer) -> ControlFlow<()> {

@@ -297,8 +297,9 @@ enum Ageing {
 }
 
 /// The fetches of pages and nodes for each block that the cleaner copies. Its thread's cache holds next to
-/// nothing of the index, as in a volume that is 200 times as large.
-fn cleaning_cost(blocks: u64, ageing: Ageing, memory: &CensusMemory) -> f64 {
+/// nothing of the index, as in a volume that is 200 times as large. A lot has the share of the volume that
+/// a GiB has of `like_gib`.
+fn cleaning_cost(blocks: u64, ageing: Ageing, like_gib: u64, memory: &CensusMemory) -> f64 {
     let (holder, rng) = (Holder::new(blocks), &mut ChaCha8Rng::seed_from_u64(1));
     let index = holder.open(1 << 30);
     match ageing {
@@ -329,13 +330,14 @@ fn cleaning_cost(blocks: u64, ageing: Ageing, memory: &CensusMemory) -> f64 {
     let index = Index::with_backend(&holder.session, servers, &cache, limits);
     let cleaning = Cleaning {
         wanted_parts: u64::MAX,
-        allowed_parts: blocks / 64 / 512,
-        ahead_parts: blocks / 64 / 512,
+        allowed_parts: blocks / 64 / like_gib,
+        ahead_parts: blocks / 64 / like_gib,
         ..Cleaning::default()
     };
     let copied = &holder.servers.copied_blocks;
     let clean = |share: u64, rng: &mut ChaCha8Rng| {
-        (holder.servers.fetches.take(), copied.take());
+        holder.servers.fetches.take();
+        copied.take();
         while copied.get() < blocks / share {
             holder.scatter(&index, rng, 1, cleaning);
         }
@@ -349,7 +351,7 @@ fn cleaning_cost(blocks: u64, ageing: Ageing, memory: &CensusMemory) -> f64 {
 #[test]
 fn cleaning_takes_few_fetches_for_a_copy_in_a_huge_volume() {
     for (blocks, ageing) in [(1 << 22, Ageing::Light), (1 << 20, Ageing::Scattered)] {
-        let cost = cleaning_cost(blocks, ageing, &CensusMemory::new(1 << 30));
+        let cost = cleaning_cost(blocks, ageing, 512, &CensusMemory::new(1 << 30));
         assert!(cost <= 1.5, "{ageing:?}: {cost:.2} fetches for each copy");
     }
 }
@@ -357,7 +359,7 @@ fn cleaning_takes_few_fetches_for_a_copy_in_a_huge_volume() {
 #[test]
 fn a_volume_gives_its_census_memory_back() {
     let memory = CensusMemory::new(1 << 30);
-    cleaning_cost(1 << 19, Ageing::Light, &memory);
+    cleaning_cost(1 << 19, Ageing::Light, 512, &memory);
     assert_eq!(memory.0.load(Relaxed), 1 << 30);
 }
 
@@ -365,10 +367,19 @@ fn a_volume_gives_its_census_memory_back() {
 #[ignore = "prints measurements"]
 fn measure_cleaning_costs() {
     for ageing in [Ageing::Light, Ageing::Scattered] {
-        for (gib, bytes) in [(4, 0), (16, 0), (4, 1 << 30), (16, 1 << 30), (64, 1 << 30)] {
-            let cost = cleaning_cost(gib << 18, ageing, &CensusMemory::new(bytes));
+        let ample = 1 << 30;
+        let sizes = [
+            (4, 512, 0),
+            (16, 512, 0),
+            (4, 512, ample),
+            (16, 512, ample),
+            (16, 3072, ample),
+            (16, 16_384, ample),
+        ];
+        for (gib, like_gib, bytes) in sizes {
+            let cost = cleaning_cost(gib << 18, ageing, like_gib, &CensusMemory::new(bytes));
             println!(
-                "{ageing:?}, {gib} GiB, {bytes} bytes to reserve: {cost:.2} fetches for each copy"
+                "{ageing:?}, {gib} GiB like {like_gib}, {bytes} bytes to reserve: {cost:.2} fetches for each copy"
             );
         }
     }
