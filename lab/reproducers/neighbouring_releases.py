@@ -3,7 +3,8 @@
 
 usage: neighbouring_releases.py manager-first|manager-last
 
-$STONEWORK_NEXT_RELEASE names this tree with lab/next_release.patch. Guests check their reads throughout.
+$STONEWORK_NEXT_RELEASE names this tree with lab/next_release.patch. Guests check their reads throughout, and
+keep their connections until the switch.
 """
 
 import os
@@ -30,6 +31,10 @@ def check_all_works(c: MixedCluster, guests: list[Guest], step: str) -> None:
     say("all works with", step, status["releases"])
 
 
+def replace(c: MixedCluster, name: str, build: str) -> None:
+    (c.hand_over if name.startswith("g") else c.restart)(name, build)
+
+
 def upgrade(c: MixedCluster, guests: list[Guest], steps: list[str]) -> None:
     restarter = Restarter(c, NEXT)
     for step in steps:
@@ -44,7 +49,7 @@ def upgrade(c: MixedCluster, guests: list[Guest], steps: list[str]) -> None:
             check_all_works(c, guests, "half")
             assert not (result := c.run(THIS, "cluster", "restart", *restarter.words)).returncode, result
         else:
-            c.restart(step, NEXT)
+            replace(c, step, NEXT)
         check_all_works(c, guests, step)
     restarter.finish()
 
@@ -53,7 +58,7 @@ def go_back_and_forth(c: MixedCluster, guests: list[Guest]) -> None:
     """Until the switch, each kind of node can return to the earlier release."""
     for build in (THIS, NEXT):
         for name in ("s0", "g0", "manager"):
-            c.restart(name, build)
+            replace(c, name, build)
         check_all_works(c, guests, "back" if build == THIS else "forth")
 
 
@@ -94,7 +99,7 @@ def check_switch_is_final(c: MixedCluster) -> None:
 def main(order: str) -> None:
     steps = ["manager", "servers", "g0", "g1"]
     with MixedCluster(gateways=2) as c:
-        guests = start_guests(c)
+        guests = start_guests(c, reconnects=False)
         c.sh("manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
         upgrade(c, guests, steps if order == "manager-first" else steps[::-1])
         go_back_and_forth(c, guests)
@@ -106,6 +111,8 @@ def main(order: str) -> None:
             guest.await_progress()
         say("the cluster has switched, so its servers serve only the new format")
 
+        for guest in guests:
+            guest.reconnects = True
         check_switch_is_final(c)
         for guest in guests:
             guest.finish()

@@ -12,17 +12,18 @@ from pathlib import Path
 from typing import Any
 
 from rig import ROLES, Cluster, Nbd
+from tls import TlsNbd
 
 THIS = shutil.which("stonework") or "stonework"
 BLOCK = 4096
 
 
-def connect(uri: str) -> Nbd:
+def connect(uri: str, patience_seconds: int = 120) -> Nbd:
     """Waits for a gateway that has only just started."""
-    deadline = time.monotonic() + 120
+    deadline = time.monotonic() + patience_seconds
     while True:
         try:
-            return Nbd(uri, timeout=180)
+            return (TlsNbd if uri.startswith("nbds:") else Nbd)(uri, timeout=180)
         except (OSError, EOFError):
             if time.monotonic() > deadline:
                 raise
@@ -63,6 +64,20 @@ class MixedCluster(Cluster):
         self.stop(name)
         self.builds[name] = build
         self.start(name)
+
+    def start_successor(self, name: str, build: str) -> subprocess.Popen[bytes]:
+        self.builds[name] = build
+        with open(f"{self.d}/{name}.log", "a") as log:
+            return subprocess.Popen([*self.command(name), "--take-over"], stdout=log, stderr=log)
+
+    def await_successor(self, name: str, successor: subprocess.Popen[bytes]) -> None:
+        announcement = f"\nprocess {successor.pid} has taken over"
+        self.wait(lambda: announcement in self.log(name) or successor.poll() is not None, 180)
+        assert successor.poll() is None and self.p[name].wait() == 0, self.log(name)[-3000:]
+        self.p[name] = successor
+
+    def hand_over(self, name: str, build: str) -> None:
+        self.await_successor(name, self.start_successor(name, build))
 
     def env(self) -> dict[str, str]:
         return {**super().env(), "XDG_STATE_HOME": f"{self.d}/state"}

@@ -79,6 +79,8 @@ impl Release {
         let directory = self.directory();
         let archive = directory.join("source.tar");
         fs::create_dir_all(&directory)?;
+        // A file that has been removed since the last build could break this one.
+        let _ = fs::remove_dir_all(directory.join("crates"));
 
         match self.source {
             Source::Commit(commit) => archive_commit(commit, &archive)?,

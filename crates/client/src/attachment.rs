@@ -7,7 +7,7 @@
 //! **Invariant.** An attachment that has ended stays ended, and keeps the first reason.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use stonework_control::{self as control, AttachmentId};
@@ -178,6 +178,14 @@ impl Attachment {
         if self.note_end(Error::Closed) {
             self.post(Message::Close);
         }
+    }
+
+    /// Commits what has been acknowledged so far, which leaves less for a release to do. Returns false if that has
+    /// not ended in time. A network's own thread must not call this.
+    pub fn commit(&self, timeout: Duration) -> bool {
+        let (sender, done) = mpsc::channel();
+        self.post(Message::Commit(sender));
+        done.recv_timeout(timeout) != Err(mpsc::RecvTimeoutError::Timeout)
     }
 
     /// Waits until the releases of attachments that have just been closed are done or given up. A

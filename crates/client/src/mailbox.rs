@@ -21,6 +21,8 @@ pub(crate) enum Message {
     Stale,
     /// A standby is to become the holder, or to hear that it has.
     TakeOver,
+    /// Its holder is to commit, and the sender is then dropped.
+    Commit(Sender<()>),
     /// It is to be released.
     Close,
     /// The outcome of one of the holder's petitions, or else of the network's own refresh.

@@ -395,6 +395,16 @@ impl Network {
             },
             (Message::Stale, Some(held)) => held.refresh_at = Some(now),
             (Message::TakeOver, Some(held)) => held.want_takeover(now),
+            (Message::Commit(done), Some(held)) => {
+                let commit = held.opening.handle.holder().map(|it| it.commit());
+                let report = async move {
+                    if let Some(commit) = commit {
+                        let _ = commit.await;
+                    }
+                    drop(done);
+                };
+                self.context().spawn(report).detach();
+            }
             (Message::Close, Some(_)) => self.release(volume),
         }
         self.advance(volume);

@@ -90,6 +90,10 @@ impl Connections {
         self.table().count
     }
 
+    pub fn has_any(&self, attachment: AttachmentId) -> bool {
+        self.table().owners.contains_key(&Some(attachment))
+    }
+
     pub fn admit(self: &Arc<Self>, worker: usize, source: Source) -> ConnectionPermit {
         let mut table = self.table();
         table.issued_tokens += 1;

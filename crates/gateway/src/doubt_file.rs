@@ -16,7 +16,8 @@ const ROW_BYTES: usize = 128;
 
 /// Only one process has the file open at a time.
 pub(crate) struct DoubtFile {
-    file: File,
+    /// None once it has been left to another process.
+    file: Option<File>,
     boot: String,
 }
 
@@ -36,11 +37,23 @@ impl DoubtFile {
         file.read_to_end(&mut bytes)?;
         let notes = bytes.chunks(ROW_BYTES).map(|row| parse(row, boot));
         let boot = boot.to_owned();
+        let file = Some(file);
         Ok((Self { file, boot }, notes.collect()))
     }
 
+    /// Leaves the file as it is to another process. No write of a guest may be stored afterwards.
+    pub fn leave(&mut self) {
+        self.file = None;
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.file.is_none()
+    }
+
     pub fn write(&self, slot: Slot, note: Option<&Client>) -> io::Result<()> {
-        let boot = &self.boot;
+        let (Some(file), boot) = (&self.file, &self.boot) else {
+            return Ok(());
+        };
         let text = match note {
             None => String::new(),
             Some(Client::Guest(pid)) => format!("{boot} guest {pid}"),
@@ -49,9 +62,9 @@ impl DoubtFile {
             Some(Client::Remote(name)) => format!("{boot} remote {name}"),
         };
         let row = format!("{text:0$.0$}\n", ROW_BYTES - 1);
-        (self.file).write_all_at(row.as_bytes(), (slot * ROW_BYTES) as u64)?;
+        file.write_all_at(row.as_bytes(), (slot * ROW_BYTES) as u64)?;
         match note.is_some_and(Client::is_remote) {
-            true => self.file.sync_data(),
+            true => file.sync_data(),
             false => Ok(()),
         }
     }

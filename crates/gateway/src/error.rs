@@ -35,6 +35,17 @@ pub enum Error {
         /// What the system said.
         reason: io::Error,
     },
+    /// The gateway that runs has not handed over.
+    #[error(
+        "cannot take over from another gateway: {0}\n\
+         hint: a gateway that runs goes on; stop it, if need be, and start this one without --take-over"
+    )]
+    TakeOver(io::Error),
+    /// The gateway has handed everything over, and its successor has died at that very moment.
+    #[error(
+        "the successor has ended as it took over\nhint: its log says why; start the gateway again"
+    )]
+    SuccessorEnded,
     /// The system has no thread or descriptor to spare.
     #[error("cannot run the gateway: {0}")]
     System(#[from] io::Error),

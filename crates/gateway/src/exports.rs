@@ -22,6 +22,7 @@ use stonework_nbd::DirtyBitmap;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
+use crate::handover::Departure;
 use crate::sharers::Sharers;
 use crate::sole_writer::SoleWriter;
 
@@ -41,6 +42,7 @@ pub(crate) struct Export {
     /// Only a shared attachment has these.
     pub sharers: Option<Arc<Sharers>>,
     pub sole_writer: SoleWriter,
+    pub departure: Departure,
     reconnects_below_bytes: AtomicU64,
 }
 
@@ -123,7 +125,9 @@ struct Entry {
 
 impl Entry {
     fn is_usable(&self) -> bool {
-        let is_live = |export: &Arc<Export>| export.attachment.ended().is_none();
+        let is_live = |export: &Arc<Export>| {
+            export.attachment.ended().is_none() || export.departure.has_moved()
+        };
         self.export.as_ref().map_or(self.refusal.is_none(), is_live)
     }
 }
@@ -194,15 +198,14 @@ impl Exports {
         *self.table() = Some(allowed.chain(refused).collect());
     }
 
-    /// Offers a listed attachment that has just been opened on this worker.
-    pub fn insert(
+    /// The export of an attachment that has just been opened on this worker. No client can find it yet.
+    pub fn make(
         &self,
-        listed: &control::Attachment,
         attachment: Attachment,
         worker: usize,
         sharers: Option<Arc<Sharers>>,
     ) -> Arc<Export> {
-        let export = Arc::new(Export {
+        Arc::new(Export {
             block_bytes: attachment.credentials().volume.block_bytes as usize,
             attachment,
             worker,
@@ -210,9 +213,14 @@ impl Exports {
             claims: Claims::new(*lock(&self.retired_at)),
             sharers,
             sole_writer: SoleWriter::default(),
+            departure: Departure::default(),
             io: Mutex::default(),
             reconnects_below_bytes: AtomicU64::new(0),
-        });
+        })
+    }
+
+    /// Lets clients find the export of a listed attachment.
+    pub fn offer(&self, listed: &control::Attachment, export: &Arc<Export>) {
         let entry = Entry {
             id: listed.id,
             name: listed.name.clone(),
@@ -221,7 +229,6 @@ impl Exports {
         };
         let key = key_of(&listed.capability.export_name());
         self.table().get_or_insert_default().insert(key, entry);
-        export
     }
 
     /// Ends an export. That must come before another is made for its volume.
@@ -322,8 +329,12 @@ impl Exports {
             Some((None, Some(refusal))) => Lookup::Missing(refusal.into()),
             Some((None, None)) => Lookup::Opening,
             Some((Some(export), _)) => match export.attachment.ended() {
-                None if export.attachment.is_claimed() => Lookup::Open(export.clone()),
+                None if export.attachment.is_claimed() && !export.departure.is_arriving() => {
+                    Lookup::Open(export.clone())
+                }
                 None => Lookup::Opening,
+                // Such a connection follows the volume to the next process.
+                Some(_) if export.departure.has_moved() => Lookup::Open(export.clone()),
                 Some(reason) => Lookup::Missing(reason.to_string()),
             },
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
@@ -23,6 +24,7 @@ use crate::worker_pool::WorkerPool;
 /// How often to look at the flag that asks for a stop, and to try again for connections that could
 /// not be accepted.
 const TICK: Duration = Duration::from_millis(100);
+const WAIT_INTERVAL: Duration = Duration::from_millis(2);
 const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The limit for each listener, so that a flood on one does not starve the others.
@@ -31,6 +33,14 @@ const MAX_ACCEPTS_PER_TURN: usize = 64;
 /// The tokens of the listeners that all attachments share count down from here. Other tokens are
 /// the ids of attachments.
 const FIRST_SHARED_TOKEN: usize = usize::MAX;
+
+/// What the listener is to do next.
+pub(crate) enum Step {
+    Accept,
+    /// A predecessor still accepts on the same sockets.
+    Wait,
+    Stop,
+}
 
 enum SharedListener {
     Tcp(TcpListener, SocketAddr),
@@ -41,10 +51,15 @@ pub(crate) struct Listener {
     poll: mio::Poll,
     shared: Vec<SharedListener>,
     sockets: Option<Arc<Sockets>>,
+    /// Whether a predecessor or a successor uses the same sockets, whose files must then stay.
+    has_files_in_common: Arc<AtomicBool>,
 }
 
 impl Listener {
-    pub fn bind(config: &Config) -> Result<Self, Error> {
+    /// Takes what a predecessor with the same settings has [lent](Self::lend), if there is one.
+    pub fn bind(config: &Config, lent: Option<Vec<OwnedFd>>) -> Result<Self, Error> {
+        let has_files_in_common = Arc::new(AtomicBool::new(lent.is_some()));
+        let mut lent = lent.into_iter().flatten();
         let poll = mio::Poll::new()?;
         let mut shared = Vec::new();
         let refused = |field, path: &Path, reason| Error::Listen {
@@ -59,7 +74,10 @@ impl Listener {
                 field: "listen",
                 reason,
             };
-            let mut listener = TcpListener::bind(address).map_err(refused)?;
+            let listener = lent
+                .next()
+                .map_or_else(|| TcpListener::bind(address), |it| Ok(it.into()));
+            let mut listener = listener.map_err(refused)?;
             poll.registry().register(
                 &mut listener,
                 Token(FIRST_SHARED_TOKEN - shared.len()),
@@ -77,8 +95,8 @@ impl Listener {
         }
 
         if let Some(path) = &config.unix_socket {
-            let mut socket =
-                BoundSocket::bind(path).map_err(|reason| refused("unix_socket", path, reason))?;
+            let mut socket = BoundSocket::bind(path, lent.next(), &has_files_in_common)
+                .map_err(|reason| refused("unix_socket", path, reason))?;
             let token = Token(FIRST_SHARED_TOKEN - shared.len());
             poll.registry()
                 .register(&mut socket.listener, token, Interest::READABLE)?;
@@ -88,7 +106,12 @@ impl Listener {
 
         let mut sockets = None;
         if let Some(path) = config.socket_dir() {
-            let made = Sockets::new(path, poll.registry().try_clone()?);
+            let made = Sockets::new(
+                path,
+                lent.next(),
+                poll.registry().try_clone()?,
+                has_files_in_common.clone(),
+            );
             sockets = Some(Arc::new(
                 made.map_err(|reason| refused("socket_dir", path, reason))?,
             ));
@@ -108,7 +131,23 @@ impl Listener {
             poll,
             shared,
             sockets,
+            has_files_in_common,
         })
+    }
+
+    /// The shared sockets and the lock, for a successor.
+    pub fn lend(&self) -> io::Result<Vec<OwnedFd>> {
+        let shared = self.shared.iter().map(|it| match it {
+            SharedListener::Tcp(listener, _) => listener.as_fd().try_clone_to_owned(),
+            SharedListener::Unix(socket) => socket.lend(),
+        });
+        shared
+            .chain(self.sockets.iter().map(|it| it.lend_lock()))
+            .collect()
+    }
+
+    pub fn has_files_in_common(&self) -> Arc<AtomicBool> {
+        self.has_files_in_common.clone()
     }
 
     pub fn sockets(&self) -> Option<Arc<Sockets>> {
@@ -126,13 +165,12 @@ impl Listener {
         }
     }
 
-    /// Accepts until `shutdown` is set, or a thread fails.
+    /// Accepts for as long as `next_step` says so, which it asks at least once in each [`TICK`].
     pub fn run(
         mut self,
         config: &Config,
         pool: &WorkerPool,
-        shutdown: &AtomicBool,
-        watcher_failed: impl Fn() -> bool,
+        mut next_step: impl FnMut(&Self) -> Result<Step, Error>,
     ) -> Result<(), Error> {
         let mut events = mio::Events::with_capacity(256);
         let mut warned_at: Option<Instant> = None;
@@ -140,9 +178,14 @@ impl Listener {
         let mut ready = BTreeSet::new();
         let mut timeout = TICK;
 
-        while !shutdown.load(Ordering::Relaxed) {
-            if pool.has_failed() || watcher_failed() {
-                return Err(Error::Crashed);
+        loop {
+            match next_step(&self)? {
+                Step::Accept => {}
+                Step::Wait => {
+                    std::thread::sleep(WAIT_INTERVAL);
+                    continue;
+                }
+                Step::Stop => return Ok(()),
             }
 
             match self.poll.poll(&mut events, Some(timeout)) {
@@ -175,7 +218,6 @@ impl Listener {
                 warned_at = Some(Instant::now());
             }
         }
-        Ok(())
     }
 
     /// Fails with `WouldBlock` once no connection is waiting.

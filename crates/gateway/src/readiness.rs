@@ -30,7 +30,7 @@ impl Readiness {
 
     pub fn announce(&mut self) {
         if let Some(socket) = self.socket.take()
-            && let Err(error) = send_ready(&socket)
+            && let Err(error) = notify(&socket, "READY=1")
         {
             tracing::warn!(%error, "cannot tell systemd that the gateway has started");
         }
@@ -43,12 +43,18 @@ impl Readiness {
     }
 }
 
+/// Tells systemd that the service goes on in another process, so that the end of this one is not its end.
+pub(crate) fn name_successor(pid: u32) -> io::Result<()> {
+    let socket = std::env::var_os("NOTIFY_SOCKET");
+    socket.map_or(Ok(()), |it| notify(&it, &format!("MAINPID={pid}")))
+}
+
 /// See sd_notify(3).
-fn send_ready(socket: &OsStr) -> io::Result<()> {
+fn notify(socket: &OsStr, message: &str) -> io::Result<()> {
     let address = match socket.as_bytes().strip_prefix(b"@") {
         Some(name) => SocketAddr::from_abstract_name(name),
         None => SocketAddr::from_pathname(socket),
     }?;
-    UnixDatagram::unbound()?.send_to_addr(b"READY=1", &address)?;
+    UnixDatagram::unbound()?.send_to_addr(message.as_bytes(), &address)?;
     Ok(())
 }

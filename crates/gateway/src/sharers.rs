@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use stonework_control::{Attachment, ShutOut};
-use stonework_nbd::{Client, Doubts, Slot, Verdict};
+use stonework_nbd::{Client, Doubts, Slot, SuspendedDoubt, Verdict};
 
 use crate::doubt_file::DoubtFile;
 use crate::peer::{self, Peer};
@@ -36,10 +36,15 @@ impl StateDir {
     }
 
     /// Fails with [`io::ErrorKind::WouldBlock`] while another process serves the attachment from this directory.
-    pub fn open(&mut self, attachment: &Attachment) -> io::Result<Arc<Sharers>> {
+    /// The connections in the slots `arriving` are about to be [resumed](Sharers::resume).
+    pub fn open(&mut self, attachment: &Attachment, arriving: &[Slot]) -> io::Result<Arc<Sharers>> {
         let path = self.path_of(attachment);
-        if !self.open.contains_key(&path) {
-            let sharers = Sharers::open(&path, &attachment.name)?;
+        if self
+            .open
+            .get(&path)
+            .is_none_or(|it| it.table().file.is_left())
+        {
+            let sharers = Sharers::open_for(&path, &attachment.name, arriving)?;
             self.open.insert(path.clone(), sharers);
         }
         Ok(self.open[&path].clone())
@@ -89,11 +94,19 @@ struct Table {
 }
 
 impl Sharers {
+    #[cfg(test)]
     pub fn open(path: &Path, volume: &str) -> io::Result<Arc<Self>> {
+        Self::open_for(path, volume, &[])
+    }
+
+    fn open_for(path: &Path, volume: &str, arriving: &[Slot]) -> io::Result<Arc<Self>> {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let (file, notes) = DoubtFile::open(path, boot.trim())?;
         let doubts = Doubts::restore(notes);
-        for (_, client) in doubts.shut_out() {
+        for (_, client) in doubts
+            .shut_out()
+            .filter(|(slot, _)| !arriving.contains(slot))
+        {
             log_shut_out(volume, client);
         }
         let (volume, peers) = (volume.into(), BTreeMap::new());
@@ -150,6 +163,30 @@ impl Sharers {
         Err(Denial::Refused(reason.into()))
     }
 
+    /// Takes up a connection that has moved here, before any other is admitted.
+    pub fn resume(
+        self: &Arc<Self>,
+        client: Client,
+        peer: Peer,
+        doubt: SuspendedDoubt,
+    ) -> Arc<Sharer> {
+        let (mut table, slot) = (self.table(), doubt.slot);
+        table.doubts.resume(client, doubt);
+        table.noted.extend(doubt.unread_until.map(|_| slot));
+        table.peers.insert(slot, peer.clone());
+        let sharers = self.clone();
+        Arc::new(Sharer {
+            sharers,
+            slot,
+            peer,
+        })
+    }
+
+    /// Leaves the file, with its notes, to the process that the connections move to.
+    pub fn leave(&self) {
+        self.table().file.leave();
+    }
+
     fn table_without_exited(&self) -> MutexGuard<'_, Table> {
         let mut table = self.table();
         for slot in table.doubts.forget_exited(peer::has_exited) {
@@ -172,6 +209,11 @@ pub(crate) struct Sharer {
 }
 
 impl Sharer {
+    /// Whether the client has said that its guest ends with it.
+    pub fn is_guest(&self) -> bool {
+        self.ask(|it, slot| matches!(it.client(slot), Client::Guest(_)))
+    }
+
     /// Asks the rule about this connection.
     pub fn ask<T>(&self, question: impl FnOnce(&Doubts, Slot) -> T) -> T {
         question(&self.sharers.table().doubts, self.slot)
@@ -240,7 +282,11 @@ impl Drop for Sharer {
         table.doubts.close(self.slot);
         table.peers.remove(&self.slot);
         table.noted.remove(&self.slot);
-        if let Some(client) = table.doubts.note(self.slot) {
+        if let Some(client) = table
+            .doubts
+            .note(self.slot)
+            .filter(|_| !table.file.is_left())
+        {
             log_shut_out(&self.sharers.volume, client);
         }
     }

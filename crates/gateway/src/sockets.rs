@@ -14,9 +14,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use mio::net::{UnixListener, UnixStream};
 use mio::{Interest, Registry, Token};
@@ -37,14 +39,21 @@ const SOCKET_MODE: u32 = 0o666;
 /// The watcher makes and removes the sockets, and the listener accepts on them.
 pub(crate) struct Sockets {
     parent: PathBuf,
-    _lock: File,
+    lock: File,
+    has_files_in_common: Arc<AtomicBool>,
     registry: Registry,
     /// A socket's token in the listener's poll is its attachment's id.
     bound: Mutex<BTreeMap<AttachmentId, BoundSocket>>,
 }
 
 impl Sockets {
-    pub fn new(parent: &Path, registry: Registry) -> io::Result<Self> {
+    /// `lock` is the directory, if a predecessor has locked it.
+    pub fn new(
+        parent: &Path,
+        lock: Option<OwnedFd>,
+        registry: Registry,
+        has_files_in_common: Arc<AtomicBool>,
+    ) -> io::Result<Self> {
         let parent = std::path::absolute(parent)?;
         if parent
             .to_str()
@@ -56,7 +65,7 @@ impl Sockets {
         }
 
         make_directory(&parent, PARENT_MODE)?;
-        let lock = File::open(&parent)?;
+        let lock = lock.map_or_else(|| File::open(&parent), |it| Ok(it.into()))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::other("another gateway uses it"),
             TryLockError::Error(error) => error,
@@ -65,14 +74,28 @@ impl Sockets {
 
         Ok(Self {
             parent,
-            _lock: lock,
+            lock,
+            has_files_in_common,
             registry,
             bound: Mutex::default(),
         })
     }
 
-    /// Makes the attachment's socket, unless it has one.
-    pub fn bind(&self, attachment: &Attachment) -> io::Result<()> {
+    /// The locked directory, for a successor.
+    pub fn lend_lock(&self) -> io::Result<OwnedFd> {
+        self.lock.as_fd().try_clone_to_owned()
+    }
+
+    /// The attachment's socket, for a successor.
+    pub fn lend(&self, attachment: AttachmentId) -> io::Result<Option<OwnedFd>> {
+        self.bound()
+            .get(&attachment)
+            .map(BoundSocket::lend)
+            .transpose()
+    }
+
+    /// Makes the attachment's socket or takes the `lent` one, unless it has one.
+    pub fn bind(&self, attachment: &Attachment, lent: Option<OwnedFd>) -> io::Result<()> {
         let mut bound = self.bound();
         if bound.contains_key(&attachment.id) {
             return Ok(());
@@ -80,7 +103,11 @@ impl Sockets {
 
         let directory = self.parent.join(attachment.capability.label());
         make_directory(&directory, DIRECTORY_MODE)?;
-        let mut socket = BoundSocket::bind(&directory.join(SOCKET_NAME))?;
+        let mut socket = BoundSocket::bind(
+            &directory.join(SOCKET_NAME),
+            lent,
+            &self.has_files_in_common,
+        )?;
         fs::set_permissions(&socket.path, Permissions::from_mode(SOCKET_MODE))?;
         self.registry.register(
             &mut socket.listener,
@@ -139,21 +166,35 @@ impl Sockets {
     }
 }
 
-/// A listening Unix socket, whose file is removed when the socket is dropped.
+/// A listening Unix socket, whose file is removed when the socket is dropped, unless another gateway has it too.
 pub(crate) struct BoundSocket {
     pub listener: UnixListener,
     pub path: PathBuf,
+    has_files_in_common: Arc<AtomicBool>,
 }
 
 impl BoundSocket {
-    /// Replaces a socket that a dead process left behind, and nothing else.
-    pub fn bind(path: &Path) -> io::Result<Self> {
+    /// Takes the socket that a predecessor has `lent`. Otherwise it replaces one that a dead process left behind,
+    /// and nothing else.
+    pub fn bind(
+        path: &Path,
+        lent: Option<OwnedFd>,
+        has_files_in_common: &Arc<AtomicBool>,
+    ) -> io::Result<Self> {
         let absolute = std::path::absolute(path)?;
-        remove_dead_socket(path)?;
+        let listener = match lent {
+            Some(socket) => socket.into(),
+            None => remove_dead_socket(path).and_then(|()| UnixListener::bind(path))?,
+        };
         Ok(Self {
-            listener: UnixListener::bind(path)?,
+            listener,
             path: absolute,
+            has_files_in_common: has_files_in_common.clone(),
         })
+    }
+
+    pub fn lend(&self) -> io::Result<OwnedFd> {
+        self.listener.as_fd().try_clone_to_owned()
     }
 
     pub fn accept(&self) -> io::Result<UnixStream> {
@@ -163,7 +204,9 @@ impl BoundSocket {
 
 impl Drop for BoundSocket {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        if !self.has_files_in_common.load(Ordering::SeqCst) {
+            let _ = fs::remove_file(&self.path);
+        }
     }
 }
 

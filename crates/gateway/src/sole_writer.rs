@@ -32,6 +32,10 @@ impl SoleWriter {
         processes.connections.push((pid, peer));
     }
 
+    pub fn is_writer(&self, pid: u32) -> bool {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).writer == Some(pid)
+    }
+
     /// Makes this process the writer, or returns the one that is.
     pub fn claim(&self, pid: u32) -> Result<(), u32> {
         let mut processes = self.0.lock().unwrap_or_else(PoisonError::into_inner);

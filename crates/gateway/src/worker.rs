@@ -304,6 +304,16 @@ impl Worker {
                     self.insert(token, *session);
                 }
                 WorkerCommand::ExportsChanged => self.handle_exports_changed(),
+                WorkerCommand::Visit(export, visit) => {
+                    let own =
+                        (self.sessions.iter_mut()).filter(|(_, it)| it.session.belongs_to(&export));
+                    let (tokens, sessions): (Vec<_>, _) =
+                        own.map(|(&token, it)| (token, &mut it.session)).unzip();
+                    visit(sessions, self.poll.registry());
+                    tokens
+                        .into_iter()
+                        .for_each(|token| _ = self.activate(token));
+                }
                 WorkerCommand::WindDown => {
                     self.is_winding_down = true;
                     self.network.release_replies();

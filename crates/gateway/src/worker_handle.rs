@@ -12,6 +12,7 @@ use stonework_client::{Alarm, CensusMemory, Mailbox, Uplink};
 use stonework_observe::SharedSnapshot;
 
 use crate::connections::{ConnectionPermit, WAKER};
+use crate::exports::Export;
 use crate::metrics::Stats;
 use crate::session::Session;
 use crate::socket::Stream;
@@ -27,10 +28,15 @@ pub(crate) enum WorkerCommand {
     Adopt(Token, Box<Session>),
     /// The exports have changed, so a session that waits for one should look again.
     ExportsChanged,
+    /// Call this on the export's sessions, and then give them a turn.
+    Visit(Arc<Export>, Visit),
     /// Have every session answer what it has in hand, and close.
     WindDown,
     Stop,
 }
+
+/// What another thread wants done to some of a worker's sessions.
+pub(crate) type Visit = Box<dyn FnOnce(Vec<&mut Session>, &mio::Registry) + Send>;
 
 /// What a worker's thread begins with.
 pub(crate) struct WorkerSeed {

@@ -67,6 +67,10 @@ impl WorkerPool {
         self.workers.clone()
     }
 
+    pub fn connection_table(&self) -> Arc<Connections> {
+        self.connections.clone()
+    }
+
     pub fn connections(&self) -> usize {
         self.workers.iter().map(WorkerHandle::connections).sum()
     }

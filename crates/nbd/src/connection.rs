@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 
 use crate::buffers::{Input, Output};
+use crate::contexts::Contexts;
 use crate::event::Step;
 use crate::negotiation::Negotiation;
 use crate::transmission::Transmission;
@@ -36,6 +37,19 @@ pub struct Connection {
     transmission_chunk_bytes: usize,
 }
 
+/// All that another process needs to go on with a connection that is between two requests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Suspended {
+    /// Whether the client has chosen structured replies.
+    pub is_structured: bool,
+    /// Whether it has selected `base:allocation`.
+    pub has_allocation: bool,
+    /// The id of the dirty bitmap that it has selected.
+    pub bitmap: Option<u64>,
+    /// The bytes that have been read, and not parsed.
+    pub input: Vec<u8>,
+}
+
 /// A read whose reply has begun, and lacks some of its data.
 struct OpenRead {
     missing_bytes: usize,
@@ -61,6 +75,43 @@ impl Connection {
             ended: false,
             transmission_chunk_bytes: TRANSMISSION_CHUNK_BYTES,
         }
+    }
+
+    /// Goes on with a connection whose client was told of this export.
+    pub fn resume(export: Export, suspended: &Suspended) -> Self {
+        let contexts = Contexts {
+            allocation: suspended.has_allocation,
+            bitmap: suspended.bitmap,
+        };
+        let transmission = Transmission::new(export, suspended.is_structured, contexts);
+        let mut connection = Self {
+            phase: Phase::Transmission(transmission),
+            output: Output::default(),
+            ..Self::new(TlsPolicy::Off)
+        };
+        connection.handle_input(&suspended.input);
+        connection
+    }
+
+    /// Whether an export is open, and no request has been parsed in part.
+    pub fn is_between_requests(&self) -> bool {
+        matches!(&self.phase, Phase::Transmission(it) if !self.ended && it.is_between_requests())
+    }
+
+    /// The connection's state, if it is between two requests and has no output. The driver must owe it no reply.
+    pub fn suspend(&self) -> Option<Suspended> {
+        let Phase::Transmission(transmission) = &self.phase else {
+            return None;
+        };
+        let (is_structured, contexts) = transmission.options();
+        let is_quiet =
+            self.is_between_requests() && self.open_read.is_none() && self.output.len() == 0;
+        is_quiet.then(|| Suspended {
+            is_structured,
+            has_allocation: contexts.allocation,
+            bitmap: contexts.bitmap,
+            input: self.input.unparsed().0.to_vec(),
+        })
     }
 
     /// Trades system calls for memory: an idle connection then keeps about 60 KiB at most, and not

@@ -100,6 +100,17 @@ impl Entry {
     }
 }
 
+/// What the rule knows of a connection that moves to another process, with all its replies in the socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SuspendedDoubt {
+    /// The slot, whose note stays where it is.
+    pub slot: Slot,
+    /// A write is in doubt until the client has read so many bytes of the connection's output.
+    pub unread_until: Option<u64>,
+    /// Whether no further write may come into doubt.
+    pub is_winding_down: bool,
+}
+
 /// Whether a client may open a connection, or start a write on one. The later variants prevail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
@@ -129,6 +140,11 @@ impl Doubts {
     pub fn note(&self, slot: Slot) -> Option<&Client> {
         let entry = self.0.get(slot)?.as_ref()?;
         entry.is_in_doubt().then_some(&entry.client)
+    }
+
+    /// The other end of an open connection.
+    pub fn client(&self, slot: Slot) -> &Client {
+        &self.entry(slot).client
     }
 
     /// The clients that are shut out.
@@ -274,6 +290,32 @@ impl Doubts {
             true => self.entry_mut(slot).state = State::ShutOut,
             false => self.0[slot] = None,
         }
+    }
+
+    /// The state of a connection that owes no reply and is not leaving.
+    pub fn suspend(&self, slot: Slot) -> Option<SuspendedDoubt> {
+        let entry = self.entry(slot);
+        let unread_until = match entry.state {
+            State::Clear => None,
+            State::Unread(bytes) => Some(bytes),
+            _ => return None,
+        };
+        Some(SuspendedDoubt {
+            slot,
+            unread_until,
+            is_winding_down: entry.is_winding_down,
+        })
+    }
+
+    /// Takes up a connection that has moved here. Its note has not shut it out, since it never ended.
+    pub fn resume(&mut self, client: Client, suspended: SuspendedDoubt) {
+        let slots = self.0.len().max(suspended.slot + 1);
+        self.0.resize(slots, None);
+        self.0[suspended.slot] = Some(Entry {
+            client,
+            state: suspended.unread_until.map_or(State::Clear, State::Unread),
+            is_winding_down: suspended.is_winding_down,
+        });
     }
 
     /// Frees the slots of the guests that were shut out and have exited since, and returns them.

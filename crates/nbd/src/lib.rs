@@ -43,8 +43,8 @@ mod probe;
 mod transmission;
 pub mod wire;
 
-pub use connection::Connection;
-pub use doubts::{Client, Doubts, Slot, Verdict};
+pub use connection::{Connection, Suspended};
+pub use doubts::{Client, Doubts, Slot, SuspendedDoubt, Verdict};
 pub use event::{
     Command, DirtyBitmap, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy,
     Violation,

@@ -66,6 +66,15 @@ impl Transmission {
         }
     }
 
+    pub fn is_between_requests(&self) -> bool {
+        self.arriving.is_none() && self.untaken_bytes == 0
+    }
+
+    /// Whether replies are structured, and the selected contexts.
+    pub fn options(&self) -> (bool, Contexts) {
+        (self.structured, self.contexts)
+    }
+
     pub fn arriving_bytes(&self) -> u32 {
         if let Some((ticket, Ok(()))) = &self.arriving {
             ticket.length_bytes

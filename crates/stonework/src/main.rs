@@ -157,7 +157,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Login(arguments) => login::run(arguments),
         Command::Manager(arguments) => manager::run(arguments),
         Command::Server(arguments) => server::run(arguments),
-        Command::Gateway(arguments) => roles::run_gateway(&arguments.config),
+        Command::Gateway(arguments) => roles::run_gateway(arguments),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Completions { shell } => manual::completions(Arguments::command(), shell),
         Command::Manual { directory } => manual::pages(Arguments::command(), &directory),

@@ -1,13 +1,17 @@
 //! Runs a manager, a server or a gateway in the foreground, until SIGTERM or Ctrl-C.
 
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use stonework_dev::{Signal, flag_on};
 
+use crate::output::say;
 use crate::{logs, memory};
 
 #[derive(Args)]
@@ -17,7 +21,14 @@ use crate::{logs, memory};
 pub struct GatewayArguments {
     /// The gateway's configuration file
     #[arg(long, value_name = "FILE")]
-    pub config: PathBuf,
+    config: PathBuf,
+    /// Replace the gateway that runs with this file. Its connections go on here, so its guests only
+    /// pause. If this one cannot start, that one goes on
+    #[arg(long)]
+    take_over: bool,
+    /// Go on in the background, and return once the other gateway has ended
+    #[arg(long, requires = "take_over")]
+    detach: bool,
 }
 
 pub fn run_manager(config: &Path) -> Result<()> {
@@ -37,13 +48,50 @@ pub fn run_server(config: &Path) -> Result<()> {
     )?)
 }
 
-pub fn run_gateway(config: &Path) -> Result<()> {
+pub fn run_gateway(arguments: GatewayArguments) -> Result<()> {
+    if arguments.detach {
+        return start_successor(&arguments.config);
+    }
     let shutdown = prepare()?;
-    let config = stonework_gateway::Config::load(config)?;
+    let config = stonework_gateway::Config::load(&arguments.config)?;
     if config.has_ample_memory() {
         memory::keep_warm();
     }
-    Ok(stonework_gateway::run(config, shutdown)?)
+    let announce = || {
+        _ = writeln!(
+            io::stdout(),
+            "process {} has taken over",
+            std::process::id()
+        )
+    };
+    Ok(match arguments.take_over {
+        true => stonework_gateway::take_over(config, shutdown, announce),
+        false => stonework_gateway::run(config, shutdown),
+    }?)
+}
+
+/// Starts a gateway that takes over, and waits until it says so.
+fn start_successor(config: &Path) -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command
+        .args(["gateway", "--take-over", "--config"])
+        .arg(config);
+    command
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .process_group(0);
+    let mut successor = command.spawn().context("cannot start the successor")?;
+
+    let mut line = String::new();
+    BufReader::new(successor.stdout.take().expect("it is piped")).read_line(&mut line)?;
+    if line.is_empty() {
+        bail!(
+            "the successor has ended ({})\nhint: its log says why",
+            successor.wait()?
+        );
+    }
+    say!("{}", line.trim_end());
+    Ok(())
 }
 
 /// Sets up the process's log, limits and signals for a node. Returns the flag that tells the node

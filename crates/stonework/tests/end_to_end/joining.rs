@@ -27,8 +27,10 @@ fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         .flat_map(|path| {
             if path.is_dir() {
                 files(&path)
-            } else {
+            } else if path.is_file() {
                 [(path.clone(), fs::read(path).unwrap())].into()
+            } else {
+                [(path, Vec::new())].into()
             }
         })
         .collect()
