@@ -482,6 +482,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3320](3320-a-restart-retires-nothing.md) | A restart retires nothing |
 | [3321](3321-a-commit-changes-a-seat.md) | A commit changes a seat |
 | [3340](3340-neighbouring-releases-work-together.md) | Neighbouring releases work together |
+| [3341](3341-a-gateway-hands-its-connections-to-its-successor.md) | A gateway hands its connections to its successor |
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3361](3361-spare-space-is-lent-by-copies.md) | Spare space is lent by copies |
 | [3380](3380-what-slow-writes-wait-for.md) | What slow writes wait for |

@@ -9,7 +9,7 @@ import time
 from typing import Any
 
 from releases import THIS, Guest, MixedCluster
-from rig import say
+from rig import M, say
 
 OLD = os.environ["STONEWORK_LAST_RELEASE"]
 MISMATCH = "the releases do not match"
@@ -20,10 +20,12 @@ def servers(c: MixedCluster) -> dict[str, Any]:
     return {it["name"]: it for it in c.ask(THIS, "server", "list")}
 
 
-with MixedCluster(OLD, servers=12) as c:
+# Disks that claim different sizes would have shards moved between them for that reason.
+with MixedCluster(OLD, servers=12, capacity=[256 * M] * 12) as c:
     c.ask(OLD, "volume", "create", "v", "--size", "16M")
     guest = Guest(c.run(OLD, "volume", "attach", "v", "--node", "g0").stdout.strip())
     guest.await_progress()
+    c.ask(OLD, "status", "--wait-ok", 120)
     c.fails(THIS, "the manager runs a release before 0.3.0 (format 10)", "status")
     assert '"release_mismatch"' in c.run(THIS, "status", "--json").stdout
 
