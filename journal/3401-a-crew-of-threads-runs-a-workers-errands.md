@@ -39,15 +39,52 @@ Two threads can now claim parts at once, so a segment that was sized for the roo
 A hand-over costs two wake-ups, and each further thread makes all batches smaller. So:
 
 - Background work always goes to a keeper: the worker's own, until that has 4 MiB in progress, and then the next.
-- A guest's lone request of up to 1 MiB stays on the worker. So do requests of up to 128 KiB on the network, until the worker has had the equal of 24 small reads in progress within 10 ms.
+- A guest's lone request of up to 1 MiB stays on the worker. So do requests of up to 128 KiB on the network, until the worker has had the equal of 24 small reads in progress within 10 ms, and is also short of time. It is that from being 80% busy over 25 ms, until it is under 45%.
 - Beyond that, small reads are divided among couriers by their servers, so that they share system calls as before. Larger errands fill one courier up to 1 MiB before the next gets any.
 
-The rule counts what is in progress, and does not measure time. So it is deterministic, and the simulator runs it with lower limits.
+The loop tells the driver how long its turns take, so the rule is deterministic. The simulator runs it with lower limits, and its holders are always short of time.
 
 Threads start on demand, up to twelve. Only one node of a `Runtime` has a crew, so thousands of nodes need no more threads than one.
 
 **A wrong guess.** The crew's memory first came out of the gateway's spare memory, which also sets its numbers of connections and volumes. A gateway with eight workers then took fewer than 4,096 connections, and a test noticed.
 A worker with a crew now queues 32 MiB less for slow servers, which pays for most of it.
+
+## What it gains
+
+0c0c1f45 took turns with itself plus the crew and the two changes for reads below, on an otherwise idle EPYC VM, in release builds. Every answer was right. The host withheld much CPU in the run marked \*.
+
+    stonework-lab bench --fill 84 --data 4G --duration 2 --rate 5000 --samples 15000 --age 1 --max-age-duration 12 \
+        --rows fresh-read,read-4k,lone-write,main,one-guest,one-volume,write-1m
+
+The windows are of one or two seconds, and the data had been overwritten only 0.2 to 0.7 times.
+
+| | before | with the crew |
+|---|--:|--:|
+| one volume, 1 MiB reads, MB/s | 520; 615; 405 | 1,906; 1,587; 1,545 |
+| … 1 MiB writes | 233; 254; 184 | 363; 385; 325 |
+| … 4 KiB reads at depth 64, thousands a second | 37; 35; 31 | 46; 54; 58 |
+| … for each CPU-second | 14.4; 14.7; 12.3 | 8.7; 9.2; 10.1 |
+| … 4 KiB reads at depth 16 | 19.5; 20.8; 16.6 | 18.3; 21.0; 21.8 |
+| … 4 KiB writes at depth 64 | 7.8; 7.3; 7.2 | 9.0; 8.9; 10.4 |
+| … 32 KiB writes, MB/s | 42; 45; 38 | 50; 40; 56 |
+| a lone read's median, µs | 369; 361; 376 | 387; 358; 284 |
+| a lone write's | 4,932\*; 650; 579 | 578; 694; 618 |
+| 16 volumes, fresh 1 MiB reads, MB/s | 896\*; 2,106; 1,797 | 2,336; 2,392; 2,484 |
+| … reads for each CPU-second | 197\*; 288; 258 | 206; 208; 209 |
+| … 1 MiB writes, MB/s | 604; 677; 655 | 865; 636; 651 |
+| … 4 KiB reads, thousands a second | 12\*; 57; 69 | 68; 62; 68 |
+| … for each CPU-second | 4.9\*; 8.7; 9.9 | 7.5; 6.9; 7.5 |
+| the main load beside a staller: I/Os for each CPU-second | 1,001\*; 1,047; 1,108 | 1,167; 1,008; 1,039 |
+| … reads' median, ms | 10\*; 2.2; 1.9 | 2.1; 1.7; 1.5 |
+| … their p99.9, of about 18,000 | 5,742\*; 12; 8.9 | 305; 9.9; 44 |
+| … writes' p99.9 | 6,765\*; 33; 16 | 371; 20; 46 |
+
+- **One volume now scales with cores where the worker was its limit:** three times for large reads, and 1.5 times for large writes and small reads. Small reads stay below the roofline of 80,000, since 64 requests that each take 1.1 ms allow no more than 58,000.
+- **Its small writes wait for the cleaning, and not for a core.** The whole cluster used under three. On the busy machine of the profile, the worker's long turns fell from 63 a second to 1, and its CPU from about 100 to 40 µs a write.
+- **The main load's tails are no shorter,** and its CPU is the same. So the worker's long turns were not what decides the p99.9. We did not trace the run of 305 ms; its ageing had also been half as fast.
+- **Couriers cost CPU:** a third more for each small read, in smaller batches and more wake-ups, and a quarter more for large ones.
+
+**A second wrong guess** was that many requests in progress mean a busy worker. Sixteen volumes' small reads paid that third and gained nothing. So the rule now also asks whether the worker is short of time. That came after these runs, and has not been timed on a quiet machine.
 
 ## Reads beside writes
 

@@ -348,6 +348,11 @@ impl Network {
         self.reporter.pass_on(&self.driver, &self.avoided, now);
     }
 
+    /// Says that the caller has been busy from then until now. A thread that has time to spare uses no couriers for small requests.
+    pub fn note_work(&self, since: Instant) {
+        (self.driver).note_work(self.links.time_at(since), since.elapsed());
+    }
+
     /// The next request that has ended.
     pub fn poll_result(&mut self) -> Option<Ended> {
         self.outbox.borrow_mut().results.pop_front()

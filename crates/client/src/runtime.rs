@@ -372,12 +372,14 @@ impl EventLoop {
         let Some(hosted) = self.nodes.get_mut(&node) else {
             return;
         };
+        let began = Instant::now();
         hosted.network.turn();
         while let Some((request, result)) = hosted.network.poll_result() {
             let waiting = hosted.requests.remove(&request);
             (waiting.expect("a request ends exactly once").done)(result);
         }
         hosted.inspect_requests();
+        hosted.network.note_work(began);
 
         let timer = (hosted.network.poll_timeout())
             .into_iter()

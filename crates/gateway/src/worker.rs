@@ -157,6 +157,7 @@ impl Worker {
             }
             self.handle_timers(now);
             self.turn(now);
+            self.network.note_work(now);
         }
     }
 

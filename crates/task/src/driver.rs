@@ -90,6 +90,11 @@ impl Driver {
         assert!(is_first, "a driver has one crew");
     }
 
+    /// Says that the turn which began at this time has taken so long. That only chooses the threads for errands.
+    pub fn note_work(&self, began: Time, work: std::time::Duration) {
+        (self.context.0.dispatcher.get()).inspect(|it| it.note_work(work, began));
+    }
+
     /// The handle for tasks.
     pub fn context(&self) -> &Context {
         &self.context

@@ -1,7 +1,7 @@
 //! Which thread runs an errand.
 //!
 //! A hand-over costs two wake-ups, which is more than a small read. And each further thread makes the batches on
-//! all links smaller. So a guest's errand stays where it is until its thread has many, and errands fill one thread
+//! all links smaller. So a guest's errand stays where it is until its thread has too many, and errands fill one thread
 //! of the crew before they go to the next.
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +15,7 @@ use futures::future::Either;
 use stonework_wire::Priority;
 
 use super::desk::{self, Errand};
+use super::strain::Strain;
 use super::{Crew, Site, Station};
 use crate::{Session, Time};
 
@@ -47,6 +48,7 @@ pub(crate) struct Dispatcher {
     /// The load of its guests' errands, wherever they run, and the highest since some recent time.
     load: Cell<usize>,
     peak: Cell<(usize, Time)>,
+    strain: Cell<Strain>,
     /// These wait for the end of the turn, so that other threads wake once for all of them.
     errands: RefCell<Vec<Vec<Errand>>>,
     results: RefCell<Vec<Box<dyn FnOnce()>>>,
@@ -63,6 +65,7 @@ impl Dispatcher {
             results: RefCell::default(),
             load: Cell::new(0),
             peak: Cell::default(),
+            strain: Cell::default(),
             crew,
             own,
             home,
@@ -81,6 +84,10 @@ impl Dispatcher {
             .take()
             .into_iter()
             .for_each(|hand_over| hand_over());
+    }
+
+    pub fn note_work(&self, work: Duration, now: Time) {
+        self.strain.update(|strain| strain.with(work, now));
     }
 
     pub(super) fn send(&self, post: usize, errand: Errand) {
@@ -107,7 +114,8 @@ impl Dispatcher {
 
         let is_small = weight.bytes <= staffing.small_bytes;
         let is_lone = peak <= 2 * cost && others == 0 && weight.bytes <= staffing.lone_bytes;
-        if is_lone || is_small && peak <= staffing.small_load {
+        let has_time = peak <= staffing.small_load || self.strain.get().is_at_ease();
+        if is_lone || is_small && has_time {
             return None;
         }
         // Small errands take the couriers from one end and large ones from the other, so that they seldom meet.

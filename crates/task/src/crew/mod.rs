@@ -14,6 +14,7 @@
 mod board;
 mod desk;
 mod dispatch;
+mod strain;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -37,7 +38,7 @@ pub struct Staffing {
     pub keepers: usize,
     /// A guest's errand of up to this size stays where it is, if no other is in progress there.
     pub lone_bytes: usize,
-    /// One of up to this size stays, unless its driver has lately had more than `small_load` in progress.
+    /// One of up to this size stays, unless its thread is short of time, and has lately had more than `small_load` in progress.
     pub small_bytes: usize,
     /// It is also what one courier gets of small errands.
     pub small_load: usize,
