@@ -70,6 +70,7 @@ fn commit_with(world: &mut World, name: &str, loan: Loan) {
         loan,
     };
     petition(world, name, Petition::Commit(commit.into()));
+    assert_eq!(world.record(name).view.commit, record.view.commit + 1);
 }
 
 /// Gives a filled volume to host A, which runs no holder for it.
@@ -231,6 +232,32 @@ fn a_write_that_is_acknowledged_while_parts_are_being_returned_survives_a_close(
     }
 }
 
+#[test]
+fn each_quota_falls_by_no_more_than_the_commit_returns_of_it() {
+    let mut world = World::with_disks(12, 400, 8 * MIB);
+    world.create("v", 1024 * MIB).unwrap();
+    world.attach(A, "v", false).unwrap();
+    open(&mut world, "v");
+    world.create_on(B, "needy", 1024 * MIB);
+    call_for_room(&mut world, "needy");
+
+    let quotas = |world: &mut World| {
+        Vec::from_iter(world.record("v").shares.iter().map(|it| it.quota_parts))
+    };
+    let mut expected = quotas(&mut world);
+    expected[1] -= 5;
+    let returned = vec![(world.record("v").shares[1].group, 5)];
+    commit_with(
+        &mut world,
+        "v",
+        Loan {
+            returned,
+            ..Loan::default()
+        },
+    );
+    assert_eq!(quotas(&mut world), expected);
+}
+
 /// A liar's volume has 8 MiB and a large loan, which is recalled. It returns more than it has.
 fn return_everything(before_recall: fn(&mut World)) -> World {
     let mut world = World::with_disks(6, 400, 8 * MIB);
@@ -289,8 +316,8 @@ fn parts_that_a_liar_has_returned_full_are_not_lent_until_they_are_empty() {
 fn a_host_that_lies_about_its_copies_gets_no_more_than_a_busy_volume_of_its_size() {
     let mut world = World::with_disks(6, 400, 8 * MIB);
     filled(&mut world, ["liar"], 2);
-    hand_to_a_liar(&mut world, "liar");
     filled(&mut world, ["honest"], 48);
+    hand_to_a_liar(&mut world, "liar");
     for _ in 0..20 {
         churn(&mut world, &["honest"], 8);
         for _ in 0..10 {

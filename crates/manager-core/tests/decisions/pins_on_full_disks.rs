@@ -199,6 +199,10 @@ fn a_volume_that_is_trimmed_keeps_the_reserves_for_a_rollback() {
     assert_eq!(world.fill(B, "hog", 64, 3), Err(Error::Full));
 
     roll_back(&mut world, "v@s").unwrap();
+    assert!(
+        world.quota_parts("v") >= stonework_volume::least_quota_parts(Default::default(), 48 * 256),
+        "a promise is broken: Stall: the volume lacks its reserves"
+    );
     open(&mut world, A, "v");
     world.unsnap("v@s");
     let blocks = (0..2000).map(|number| number * 7919 % (48 * 256));

@@ -39,21 +39,21 @@ fn ask(world: &mut World, name: &str, quota_parts: u64, wished_parts: u64) -> u6
 }
 
 #[test]
-fn volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever_asks_first() {
-    let mut world = twice(2 * 160 * MIB);
-    let names = ["first", "second"];
-    (names.iter()).for_each(|name| world.create_on(A, name, 160 * MIB));
+fn eight_volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever_asks_first() {
+    let mut world = twice(8 * (32 + 6) * MIB);
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    (names.iter()).for_each(|name| world.create_on(A, name, 32 * MIB));
     for name in names {
-        world.fill(A, name, 160, 1).unwrap();
+        world.fill(A, name, 32, 1).unwrap();
         world.commit(A, name);
     }
 
-    let mut quotas = [0; 2];
+    let mut quotas = [0; 8];
     for _ in 0..5 {
         quotas = names.map(|name| ask(&mut world, name, 1, 2000));
         world.run(2 * SECOND);
     }
-    let needed_parts = stonework_volume::least_quota_parts(Default::default(), 160 * 256);
+    let needed_parts = stonework_volume::least_quota_parts(Default::default(), 32 * 256);
     let (least, most) = (*quotas.iter().min().unwrap(), *quotas.iter().max().unwrap());
     assert!(
         least > most * 95 / 100 && least > needed_parts,
@@ -174,7 +174,10 @@ fn take_more_than_is_free(world: &mut World, host: usize, name: &str) {
         };
         let _ = world.petition(host, &attachment, room);
     }
-    assert!(world.quota_parts(name) >= quota_parts);
+    assert!(
+        world.quota_parts(name) >= quota_parts,
+        "a promise is broken: Stall: no room comes"
+    );
 }
 
 #[test]
