@@ -87,11 +87,13 @@ impl NetworkBuilder {
 
     /// Binds the network to this thread.
     pub fn build(self) -> Network {
+        let images = self.uplink.images().clone();
         let driver = self.uplink.driver(self.waker);
         Network {
             volumes: FxHashMap::default(),
             resources: Resources::new(driver.context(), self.memory_bytes)
-                .with_census_memory(&self.census_memory),
+                .with_census_memory(&self.census_memory)
+                .with_images(images),
             driver,
             links: self.links,
             reporter: self.uplink.reporter(),

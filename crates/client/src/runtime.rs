@@ -37,6 +37,9 @@ const NODE_MEMORY_BYTES: usize = 256 << 20;
 /// What they may take for their cleaning, which is reached if they store 16 TiB.
 const NODE_CENSUS_BYTES: usize = 1536 << 20;
 
+/// What a node keeps of the blocks that its clones inherit.
+const NODE_IMAGE_BYTES: usize = 32 << 20;
+
 /// How often to look for requests that hang.
 const INSPECT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -149,6 +152,7 @@ impl Runtime {
         let node = self.0.last_node.fetch_add(1, Ordering::Relaxed);
         let runtime = Arc::downgrade(&self.0);
         let waker = Waker::from(Arc::new(NodeWaker { runtime, node }));
+        uplink.images().set_limit(NODE_IMAGE_BYTES);
         let builder = NetworkBuilder::new(
             &self.0.registry,
             &uplink,

@@ -7,6 +7,7 @@ use std::task::Waker;
 use stonework_control::ManagerClient;
 use stonework_map::{NodeKey, PublicKey};
 use stonework_task::{Driver, Staffing};
+use stonework_volume::ImageCache;
 
 use crate::crew::CrewThreads;
 use crate::mutex::lock;
@@ -119,6 +120,7 @@ struct Shared {
     /// Only ever cloned, to make a link.
     manager: ManagerClient,
     idle: Mutex<Vec<ManagerClient>>,
+    images: ImageCache,
 }
 
 impl Uplink {
@@ -130,7 +132,13 @@ impl Uplink {
             key,
             manager,
             idle: Mutex::default(),
+            images: ImageCache::default(),
         }))
+    }
+
+    /// The blocks that the node's clones share, on whichever threads. It keeps none until it is given memory.
+    pub fn images(&self) -> &ImageCache {
+        &self.0.images
     }
 
     pub(crate) fn key(&self) -> &NodeKey {
@@ -144,8 +152,10 @@ impl Uplink {
     /// A driver that uses the helpers, and the node's crew if it has one. `waker` must cause a turn.
     pub(crate) fn driver(&self, waker: Waker) -> Driver {
         let driver = (self.0.helpers).driver(self.0.manager.manager_key(), waker.clone());
-        self.crew()
-            .inspect(|it| driver.join(it.crew.clone(), waker));
+        match self.crew() {
+            Some(threads) => driver.join(threads.crew.clone(), waker),
+            None => driver.work_alone(waker),
+        }
         driver
     }
 

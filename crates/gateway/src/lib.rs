@@ -121,6 +121,7 @@ fn serve(
         false => Helpers::start_frugal()?,
     };
     let uplink = Uplink::new(&helpers, key.clone(), manager.clone());
+    uplink.images().set_limit(config.image_bytes() as usize);
     let pool = WorkerPool::start(config, &uplink, &context)?;
     let inherited = Arc::<AtomicU64>::default();
     let serve_metrics = || {

@@ -13,7 +13,7 @@ use stonework_wire::Priority;
 
 use crate::peers::{Peers, Receipts};
 use crate::space::{Account, Space};
-use crate::{Blocks, Prepare, Segments, put};
+use crate::{Blocks, ImageCache, Prepare, Segments, put};
 
 /// The room that a thread of the crew has for the answers from which its reads decode.
 const ANSWER_BYTES: usize = 8 << 20;
@@ -22,6 +22,7 @@ const ANSWER_BYTES: usize = 8 << 20;
 pub struct Branch {
     account: Arc<Account>,
     receipts: Receipts,
+    images: Option<ImageCache>,
 }
 
 impl Branch {
@@ -36,6 +37,7 @@ impl Branch {
             space: Rc::new(Space::new(session, self.account)),
             answers: Some(site.of_thread(|| Window::new(ANSWER_BYTES))),
             lanes: site.of_session(Rc::default),
+            images: self.images,
         }
     }
 }
@@ -46,6 +48,7 @@ impl Segments {
         Branch {
             account: self.space.account.clone(),
             receipts: self.peers.receipts.clone(),
+            images: self.images.clone(),
         }
     }
 

@@ -82,6 +82,11 @@ impl Driver {
         self.connect(Dispatcher::new(crew, None), waker);
     }
 
+    /// Lets other threads wake the tasks of a new driver that has no crew. `waker` must cause a turn.
+    pub fn work_alone(&self, waker: Waker) {
+        assert!(self.waker.set(waker).is_ok(), "a driver has one waker");
+    }
+
     pub(crate) fn connect(&self, dispatcher: Dispatcher, waker: Waker) {
         let shared = &self.context.0;
         (shared.endpoints.borrow_mut()).share(dispatcher.crew.directory.clone());
@@ -124,11 +129,10 @@ impl Driver {
 
     /// Hands other threads what the tasks have for them, and waits for theirs. Returns false if it has run a task instead.
     fn listen(&self) -> bool {
-        let Some((dispatcher, waker)) = self.context.0.dispatcher.get().zip(self.waker.get())
-        else {
+        let Some(waker) = self.waker.get() else {
             return true;
         };
-        dispatcher.flush();
+        self.context.0.dispatcher.get().inspect(|it| it.flush());
         let executor = self.executor.clone();
         let mut tick = async move { executor.tick().await }.boxed_local();
         let is_waiting = (tick.poll_unpin(&mut std::task::Context::from_waker(waker))).is_pending();

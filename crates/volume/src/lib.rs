@@ -45,5 +45,6 @@ pub use space::garbage::{
     settled_quota_parts,
 };
 pub use stonework_index::{CensusMemory, Difference, rewrite_parts};
+pub use stonework_segment::ImageCache;
 pub use tuning::Tuning;
 pub use writing::entry::{Body, History, Payload, Placed};

@@ -3,5 +3,6 @@
 mod crews;
 mod fake;
 mod hedges;
+mod images;
 mod puts;
 mod reads;
