@@ -494,4 +494,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3422](3422-a-server-takes-bulk-data-on-its-workers.md) | A server takes bulk data on its workers, and copies it no more |
 | [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
 | [3441](3441-what-a-write-and-a-small-read-cost.md) | What a write and a small read cost |
+| [3442](3442-a-reads-own-get-counts-for-its-fence-check.md) | A read's own Get counts for its fence check |
+| [3443](3443-a-deep-queues-writes-are-stored-once.md) | A deep queue's writes are stored once |
+| [3444](3444-a-host-fetches-an-images-block-once.md) | A host fetches an image's block once |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |

@@ -5,9 +5,9 @@
 //! sent after the read arrived. A close needs q members to have stored the fence, and one of those is
 //! then among the 2f+1 and correct.
 //!
-//! Any such request will do, since the answers to `Get`s and `Append`s say the same. So a
-//! check asks only for what this turn's `Get`s will not bring. It does not count on an `Append`, whose answer waits
-//! for a sync, but prefers the members to which something goes anyway: its `Confirm` then shares their packets.
+//! Any such request will do, since the answers to `Get`s and `Append`s say the same. So a lone read's check asks
+//! only for what the read's own `Get`s will not bring. No read is made to wait for another's disk, or for an `Append`'s
+//! sync. But a check prefers the members to which something goes anyway, so that its `Confirm`s share those packets.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -40,6 +40,8 @@ struct State {
     usual: [Cell<Duration>; 2],
     /// The check that has sent nothing yet, and so covers every read that arrives.
     unsent: RefCell<Option<futures::future::WeakShared<LocalBoxFuture<'static, ()>>>>,
+    /// Whether that check covers only one.
+    is_lone: Cell<bool>,
 }
 
 /// The fence checks of one log. Cheap to clone.
@@ -55,6 +57,7 @@ impl FenceCheck {
             members: RefCell::new(log.members.iter().map(|seat| seat.server).collect()),
             usual: Default::default(),
             unsent: RefCell::new(None),
+            is_lone: Cell::new(false),
         }))
     }
 
@@ -62,14 +65,13 @@ impl FenceCheck {
     /// the future is polled, so join it with the read. One round serves all the calls of a turn.
     pub fn check(&self) -> impl Future<Output = ()> + use<> {
         let mut unsent = self.0.unsent.borrow_mut();
-        unsent
-            .as_ref()
-            .and_then(|check| check.upgrade())
-            .unwrap_or_else(|| {
-                let check: Check = self.clone().run().boxed_local().shared();
-                *unsent = check.downgrade();
-                check
-            })
+        let joined = unsent.as_ref().and_then(|check| check.upgrade());
+        self.0.is_lone.set(joined.is_none());
+        joined.unwrap_or_else(|| {
+            let check: Check = self.clone().run().boxed_local().shared();
+            *unsent = check.downgrade();
+            check
+        })
     }
 
     async fn run(self) {
@@ -79,6 +81,7 @@ impl FenceCheck {
             members,
             usual,
             unsent,
+            ..
         } = &*self.0;
         let (context, confirmations) = (session.context(), session.confirmations());
         context.quiet().await;
@@ -132,7 +135,9 @@ impl FenceCheck {
                 && let Some((cost, _)) = ranked.iter_mut().find(|(_, it)| *it == server)
             {
                 *cost = (*cost).min(match request.body {
-                    Body::Get { .. } if request.volume == volume => Cost::Nothing,
+                    Body::Get { .. } if self.0.is_lone.get() && request.volume == volume => {
+                        Cost::Nothing
+                    }
                     Body::Put { .. } => Cost::Packet,
                     _ => Cost::Message,
                 });
