@@ -113,6 +113,36 @@ pub fn change_seats_under_writes(run: &mut Run) {
     close_without(run, unheard);
 }
 
+/// The second sixth loses writes unnoticed while a commit is on its way. The first lies if the manager then calls the
+/// volume whole.
+pub fn lie_after_a_slip(run: &mut Run) {
+    run.story.world.setup.loses_logs = true;
+    let (holder, forgetful) = (run.story.takeover(), run.line[1].clone());
+    let report = |run: &mut Run| (0..2).for_each(|_| run.story.heartbeats(forgetful.clone()));
+    run.story.write(holder, 1);
+    if run.one_in(2) {
+        run.story.restart(forgetful.clone());
+    }
+    report(run);
+    let request = run.pick([Action::Commit, Action::Notify]);
+    let commit = run.delay(Site::Submit, Vec::new(), |run| run.story.step(request));
+
+    run.story.step(Action::Backup);
+    write_without_the_back(run, holder);
+    run.story.roll_back(forgetful.clone());
+    report(run);
+    run.story.go(commit);
+    match run.one_in(2) {
+        true => run.story.step(Action::Notify),
+        false => run.story.review(),
+    }
+    run.story.world.kill(holder);
+    if !run.story.is_exposed() {
+        run.corrupt();
+    }
+    close_without(run, run.line[2].clone());
+}
+
 /// A write is interrupted by a close, and its host stays attached, so its holder may come back.
 pub fn reopen_under_a_write(run: &mut Run) {
     let holder = run.story.takeover();

@@ -30,6 +30,7 @@ const KINDS: &[fn(&mut Run)] = &[
     logs::close_without_lost_members,
     logs::close_after_an_old_disk,
     logs::change_seats_under_writes,
+    logs::lie_after_a_slip,
     logs::reopen_under_a_write,
     logs::go_on_after_being_deposed,
     records::restore_between_records,
