@@ -23,7 +23,8 @@ The rules were checked in a model first, for 4,000,000 runs at f = 1 and 400,000
 | `any_record_ends` | It counts it again once it has any later record. |
 | `fills_own_seats` | The manager fills the seats that it wants by now. |
 
-Each is a story beside the real manager. The seeds have the steps `Reseat`, `Slip` and `Turn`, six aimed scripts, and one kind of run with bare quorums.
+Each is a story beside the real manager. The seeds have the steps `Reseat`, `Slip` and `Turn`, six aimed scripts, and two kinds of run with bare quorums. In the first 3,000 seeds a liar follows a forgiven server 28 times.
+The first 2,500 seeds with bare quorums catch `counts_leaver`, `changes_mind`, `any_commit_forgives` and `return_by_server`. They missed `any_record_ends` and `fills_own_seats`, and 4,000 ordinary seeds caught none of the four that were tried.
 
 ## What the model does not have
 

@@ -69,6 +69,8 @@ pub struct Judge {
     pub(crate) snapshots: BTreeMap<PinId, Snapshot>,
     pub(crate) faulty: BTreeSet<ServerId>,
     pub(crate) lying_hosts: BTreeSet<PublicKey>,
+    /// A client may check a lie only after the server has stopped lying.
+    pub(crate) former_liars: BTreeSet<ServerId>,
     pub(crate) called_slow: BTreeSet<ServerId>,
     /// The attachment of each process that may share the volume.
     pub(crate) sharers: BTreeMap<NodeId, AttachmentId>,
@@ -106,6 +108,7 @@ impl Judge {
             snapshots,
             faulty,
             lying_hosts,
+            former_liars: BTreeSet::new(),
             called_slow: BTreeSet::new(),
             sharers: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -292,7 +295,9 @@ impl Judge {
             self.called_slow.insert(server);
         }
         let is_guilty = match accusation.suspect {
-            Suspect::Server(server) => self.faulty.contains(&server),
+            Suspect::Server(server) => {
+                self.faulty.contains(&server) || self.former_liars.contains(&server)
+            }
             Suspect::Caller(key) => self.lying_hosts.contains(&key),
         };
         if accusation.misbehaviour.is_certain() && !is_guilty {
