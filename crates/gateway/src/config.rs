@@ -37,6 +37,8 @@ const CONNECTION_BYTES: u64 = 100 << 10;
 const WORKER_BYTES: u64 = 96 << 20;
 /// What a courier or a keeper has in flight and queued. Such a thread has no volumes of its own.
 const CREW_THREAD_BYTES: u64 = 24 << 20;
+/// A server takes 128 links from one key by default. Each thread has two, and a handover has two processes.
+const MAX_LINKED_THREADS: usize = 32;
 /// A worker with a crew queues this much less for slow servers.
 const RELIEF_BYTES: u64 = 32 << 20;
 /// The least that a worker's volumes share, for their caches and their unpacked writes.
@@ -277,7 +279,8 @@ impl Config {
     pub(crate) fn crew_threads(&self) -> usize {
         let affordable = (self.relief_bytes() + self.spare_bytes() / 8) / CREW_THREAD_BYTES;
         let affordable = affordable * u64::from(self.has_ample_memory());
-        stonework_client::Helpers::useful_crew_threads().min(affordable as usize)
+        let linkable = MAX_LINKED_THREADS.saturating_sub(self.worker_count());
+        (stonework_client::Helpers::useful_crew_threads().min(linkable)).min(affordable as usize)
     }
 
     fn relief_bytes(&self) -> u64 {
