@@ -44,7 +44,7 @@ A hand-over costs two wake-ups, and each further thread makes all batches smalle
 
 The loop tells the driver how long its turns take, so the rule is deterministic. The simulator runs it with lower limits, and its holders are always short of time.
 
-Threads start on demand, up to twelve. Only one node of a `Runtime` has a crew, so thousands of nodes need no more threads than one.
+Threads start on demand, up to twelve. With the workers they are at most 32, so that two gateways amid a handover stay within a server's 128 links for one key. Only one node of a `Runtime` has a crew, so thousands of nodes need no more threads than one.
 
 **A wrong guess.** The crew's memory first came out of the gateway's spare memory, which also sets its numbers of connections and volumes. A gateway with eight workers then took fewer than 4,096 connections, and a test noticed.
 A worker with a crew now queues 32 MiB less for slow servers, which pays for most of it.
@@ -85,6 +85,11 @@ The windows are of one or two seconds, and the data had been overwritten only 0.
 - **Couriers cost CPU:** a third more for each small read, in smaller batches and more wake-ups, and a quarter more for large ones.
 
 **A second wrong guess** was that many requests in progress mean a busy worker. Sixteen volumes' small reads paid that third and gained nothing. So the rule now also asks whether the worker is short of time. That came after these runs, and has not been timed on a quiet machine.
+
+**Open: a pause near the end of a first fill.** With `--data 1G --volumes 4 --fill 84` on a busy machine, a few writes wait for 1.1 to 1.4 s, in every run since the crew, and once for 3.7 s. Earlier builds had at most 0.3 s.
+We suspected a lost wake-up, but a trace of system calls shows every thread idle until the manager's news brings a new record. So those writes seem to wait for room. Perhaps the volumes now fill less evenly, and the last must wait for what the others were lent. The runs above, with 16 volumes, had no such pause.
+
+**Encryption** is now done by whichever thread carries the bytes. In 1 MiB reads, XTS is 9 to 10% of the couriers' time and 1% of the workers'. Plain and encrypted volumes were not timed side by side.
 
 ## Reads beside writes
 
