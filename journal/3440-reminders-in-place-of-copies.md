@@ -50,6 +50,8 @@ One run of each build, side by side in two namespaces. Every answer was right.
 
 The first row is higher before because its packs did not get through. About 720 of the connections are the first ones for packs. The two changes were not run apart, but each has its own row: the copies, and the links.
 
+A later run, with [the crew](3401-a-crew-of-threads-runs-a-workers-errands.md) and logs that keep their seats, did 342 calls a second in those 40 s. Its writes' medians afterwards were 762, 90 and 1.8 ms.
+
 ## What remains
 
 The servers' heartbeats share the network. They were late by over 4 s about three times for each server, and its logs were then retired, which adds commits and proposals of about 6% of the bytes.

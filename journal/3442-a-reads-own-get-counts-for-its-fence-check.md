@@ -41,7 +41,8 @@ The method is that of [3443](3443-a-deep-queues-writes-are-stored-once.md). In t
 
 Sparse reads take 9% less CPU. **But wherever several reads shared a check, they lost 8%,** probably since each then waited for the disks of three servers and not of one. And their Confirms had cost little, since those shared packets.
 
-So a check now counts on Gets only if it covers one read, which waits for those Gets anyway. A check of several sends its three Confirms as before, by choice to members that get a packet in that turn. This second form was counted, and not timed.
+So a check now counts on Gets only if it covers one read, which waits for those Gets anyway. A check of several sends its three Confirms as before, by choice to members that get a packet in that turn. This second form was not timed.
+On four volumes it sends 0.37 Confirms for each request of the main load, and 0.52 for a provider's, where there were 0.45 and 0.56. A lone read sends 2.1.
 A lone read's median lies within the earlier range, but was higher in two turns of three. Fewer servers are kept awake by Confirms, which may be the reason.
 
 ## The roofline

@@ -497,4 +497,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3442](3442-a-reads-own-get-counts-for-its-fence-check.md) | A read's own Get counts for its fence check |
 | [3443](3443-a-deep-queues-writes-are-stored-once.md) | A deep queue's writes are stored once |
 | [3444](3444-a-host-fetches-an-images-block-once.md) | A host fetches an image's block once |
+| [3445](3445-a-sharer-waited-for-good-in-a-log-that-was-opened-again.md) | A sharer waited for good in a log that was opened again |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |

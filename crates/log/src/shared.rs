@@ -108,6 +108,11 @@ impl SharedLog {
         }
     }
 
+    /// Whether both are clones of one handle.
+    pub fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Notes that a request cannot go on in this log.
     pub fn ask_for_close(&self) {
         self.0.needs_close.set(true);

@@ -632,7 +632,9 @@ impl State {
             let block_bytes = SECTOR as u32;
             return Err(Error::PartialBlock { block_bytes });
         }
-        let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), progress.is_patient());
+        let mut left = VecDeque::from([(bytes, data)]);
+        // A patient request asks for space before it has any log closed, and no log has this id.
+        let mut retired = progress.is_patient().then(stonework_map::LogId::default);
         let rank = self.sharer.seniority.arrive();
         while let Some((Range { start, end }, data)) = left.pop_front() {
             match progress.between_effects(self.shared_way()).await? {
@@ -647,7 +649,7 @@ impl State {
                         .change(
                             &log,
                             Change { sectors, data },
-                            &mut has_retired,
+                            &mut retired,
                             &rank,
                             &progress,
                         )

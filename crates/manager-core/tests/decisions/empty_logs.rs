@@ -158,6 +158,27 @@ fn a_sharer_that_comes_and_goes_beside_two_dead_servers_reads_the_volume() {
 }
 
 #[test]
+fn a_sharers_write_ends_though_the_log_that_it_has_had_fenced_is_opened_again() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    world.share(B, "v");
+    check(&mut world);
+    let log = world.record("v").log.id;
+
+    (0..2).for_each(|index| world.servers[index].disk_delay = SECOND);
+    let (offset, data) = (1 << 20, vec![2; 4096].into());
+    let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.run_until(|world| world.record("v").log.is_fenced);
+    (0..2).for_each(|index| world.kill(index));
+    world.run_until(|world| !world.record("v").log.is_fenced);
+    assert_eq!(world.record("v").log.id, log);
+
+    (0..2).for_each(|index| world.start(index));
+    world.wait_for(write).unwrap();
+}
+
+#[test]
 fn a_rollback_that_two_dead_servers_would_hold_up_is_refused_and_the_volume_stays_readable() {
     for (is_writer, has_restarted) in [(true, false), (false, false), (true, true)] {
         let mut world = World::with_volume(6);

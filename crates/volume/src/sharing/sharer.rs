@@ -13,7 +13,7 @@ use futures::lock::Mutex;
 use stonework_index::{Fate, Stamp};
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{Lookout, SharedLog};
-use stonework_map::{BLOCK_BYTES, Grain, Grant, NodeKey, Petition, SECTOR_BYTES, Signed};
+use stonework_map::{BLOCK_BYTES, Grain, Grant, LogId, NodeKey, Petition, SECTOR_BYTES, Signed};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
@@ -233,13 +233,13 @@ impl Sharer {
         outcome.filter(|_| self.is_open(log))
     }
 
-    /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
-    /// whether the request has had a log closed for lack of room.
+    /// Does what it can of a change in this log, and returns what is left to do. `retired` is the first
+    /// log that the request has wanted closed for lack of room. That one may have been opened again instead.
     pub async fn change(
         &self,
         log: &SharedLog,
         change: Change,
-        has_retired: &mut bool,
+        retired: &mut Option<LogId>,
         rank: &Rank<'_>,
         progress: &Progress,
     ) -> Result<Vec<Change>, Error> {
@@ -266,7 +266,8 @@ impl Sharer {
             Room::Needless => return Ok(Vec::new()),
             Room::Lacking { may_fail } => {
                 rank.give_way();
-                if std::mem::replace(has_retired, true) && may_fail {
+                let id = log.volume().log.id;
+                if *retired.get_or_insert(id) != id && may_fail {
                     self.await_spare_space(log, progress).await?;
                 }
                 progress.between_effects(self.retire(log)).await?;
@@ -514,9 +515,12 @@ impl Sharer {
         found
     }
 
+    /// A fenced log without room may be opened again under its id. [`Self::run`] then makes a new handle on it, and
+    /// would not hear a request that asked the earlier one for a close.
     fn is_open(&self, log: &SharedLog) -> bool {
         let newest = self.session().newest();
-        newest.log.id == log.volume().log.id && !newest.log.is_fenced
+        let is_latest = self.log.borrow().as_ref().is_some_and(|it| it.is(log));
+        is_latest && newest.log.id == log.volume().log.id && !newest.log.is_fenced
     }
 
     async fn closed(&self, log: &SharedLog) {
