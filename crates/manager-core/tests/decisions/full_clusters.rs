@@ -66,9 +66,9 @@ struct Tenant {
     snapshots: BTreeMap<String, BTreeMap<u64, [u8; 2]>>,
     /// Whether it has had one since the changes in progress began.
     has_had_snapshot: bool,
-    /// The units whose present contents a snapshot may have taken, and whether one has just been asked for.
+    /// The units whose present contents a snapshot may have taken, and the one that has just been asked for.
     kept: BTreeSet<u64>,
-    is_being_pinned: bool,
+    pending: Option<String>,
 }
 
 /// A write of one byte to whole units, or a trim if that is 0.
@@ -197,7 +197,7 @@ impl Search {
             snapshots: BTreeMap::new(),
             has_had_snapshot: false,
             kept: BTreeSet::new(),
-            is_being_pinned: false,
+            pending: None,
         });
         let host = self.rng.random_range(A..=B);
         self.take_over(self.tenants.len() - 1, host);
@@ -310,7 +310,7 @@ impl Search {
             let found = match task.fallible().now_or_never().flatten() {
                 Some(Ok(_)) => {
                     let owner = &mut self.tenants[tenant];
-                    for unit in units.clone().filter(|_| !owner.is_being_pinned) {
+                    for unit in units.clone().filter(|_| owner.pending.is_none()) {
                         owner.kept.remove(&unit);
                     }
                     vec![byte; old.len()]
@@ -423,14 +423,7 @@ impl Search {
                 let name = format!("{}@s{}", tenant.name, self.created);
                 if let Err(refusal) = self.world.admin(create_snapshot(&name)) {
                     assert_eq!(refusal, RefusalKind::NoPlacement);
-                    let record = self.world.record(&tenant.name);
-                    let rise_parts = stonework_volume::committed_parts(&record) + 16;
-                    let is_tight =
-                        |at| self.world.promised_parts(at) + rise_parts > self.slots[at] * 97 / 100;
-                    assert!(
-                        (0..self.slots.len()).any(is_tight),
-                        "a snapshot is refused beside room"
-                    );
+                    self.assert_lacks_room_for_snapshot(index);
                     continue;
                 }
 
@@ -440,7 +433,8 @@ impl Search {
                     (change.units.clone())
                         .for_each(|unit| contents.entry(unit).or_default()[1] = change.byte);
                 }
-                (tenant.kept, tenant.is_being_pinned) = (contents.keys().copied().collect(), true);
+                (tenant.kept, tenant.pending) =
+                    (contents.keys().copied().collect(), Some(name.clone()));
                 tenant.snapshots.insert(name, contents);
                 tenant.has_had_snapshot = true;
             } else {
@@ -449,11 +443,30 @@ impl Search {
         }
     }
 
+    fn assert_lacks_room_for_snapshot(&mut self, index: usize) {
+        let record = self.world.record(&self.tenants[index].name);
+        let rise_parts = stonework_volume::committed_parts(&record) + 16;
+        let is_tight = |at| self.world.promised_parts(at) + rise_parts > self.slots[at] * 97 / 100;
+        assert!(
+            (0..self.slots.len()).any(is_tight),
+            "a snapshot is refused beside room"
+        );
+    }
+
+    /// The one that was pending may have been called off, if the changes beside it have filled the disks.
     fn await_snapshots(&mut self, index: usize) {
         let tenant = &mut self.tenants[index];
         if tenant.has_had_snapshot {
             self.world.await_snapshots(&tenant.name);
-            tenant.is_being_pinned = false;
+            let taken = self.world.snapshots(&tenant.name);
+            let is_taken =
+                |name: &String| taken.iter().any(|it| name.ends_with(&format!("@{}", it.0)));
+            if let Some(name) = tenant.pending.take().filter(|it| !is_taken(it)) {
+                tenant.snapshots.remove(&name);
+                self.assert_lacks_room_for_snapshot(index);
+            }
+
+            let tenant = &mut self.tenants[index];
             tenant.has_had_snapshot = !tenant.snapshots.is_empty();
         }
     }
