@@ -9,7 +9,6 @@ Those who fixed and tested the bugs of entries 2000 and later, all of them model
 | Seen once: a restore carried out a `server remove --force` that had been cancelled. | 2004 |
 | Seen three times: a restore just after a swap of a disk loses that server's name and rack. | 2660 |
 | Seen once each: `status --wait-ok` took 48 s after two blank disks and a third server's restart, and a gateway's restart beside two dead servers stopped a guest that only read. | 2801 |
-| Seen in 2 of 10,000 fresh seeds, 1000007301362 and 1000000007302714 at 49088117: after several restores in a row, a sharer's write fails as full on empty disks. Its petition for room is answered with a fenced record and no quota, which it takes for a refusal. | 1990 |
 | A trim's search for room on full disks begins again at each close. | 2890 |
 | `can-stop` ignores idle logs, and a repeat of an unconfirmed `api-token revoke` ignores `--wait`. | 2877 |
 | More than 2f blank disks that are admitted, and then give way to the true ones, can leave an idle log without witnesses. | 2012 |

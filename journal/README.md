@@ -485,6 +485,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3341](3341-a-gateway-hands-its-connections-to-its-successor.md) | A gateway hands its connections to its successor |
 | [3360](3360-one-rule-says-who-may-be-refused-room.md) | One rule says who may be refused room |
 | [3361](3361-spare-space-is-lent-by-copies.md) | Spare space is lent by copies |
+| [3362](3362-a-recovering-manager-refused-a-sharer-by-silence.md) | A recovering manager's answer passed for a refusal |
 | [3380](3380-what-slow-writes-wait-for.md) | What slow writes wait for |
 | [3382](3382-a-census-in-step-with-its-volume.md) | A census in step with its volume |
 | [3400](3400-what-a-gateways-worker-spends-its-time-on.md) | What a gateway's worker spends its time on |

@@ -839,6 +839,16 @@ impl Parts<'_> {
                 after,
             ),
             Petition::Commit(ref commit) => self.commit(&volume, ticket, commit).into(),
+            // The sharer may have a later log than a recovering manager, and would take an answer for a refusal.
+            Petition::Room { .. }
+                if volume.log.sharing.is_some()
+                    && volume.log.is_fenced
+                    && !volume.is_used_by(&ticket.key)
+                    && !self.registry.is_current()
+                    && !mutant!(refuses_sharers_of_later_logs) =>
+            {
+                Outcome::Wait
+            }
             Petition::Room { .. } if !volume.is_used_by(&ticket.key) && !is_sharer => {
                 Outcome::Nothing
             }

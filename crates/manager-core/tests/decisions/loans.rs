@@ -4,8 +4,9 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_control::RefusalKind;
 use stonework_control::message::{NodeRequest, Request as Call};
-use stonework_manager_core::Overrides;
+use stonework_manager_core::{Overrides, Provenance};
 use stonework_map::{Afterwards, Commit, Loan, LoanDemand, Mark, Petition};
 use stonework_volume::{Request, charge_parts, live_parts};
 
@@ -386,4 +387,44 @@ fn guests_of_any_rate_outlast_ten_minutes_without_a_manager() {
             "a promise is broken: Stall: a write at step {step}"
         );
     }
+}
+
+#[test]
+fn a_recovering_manager_whose_shared_log_is_fenced_refuses_no_sharer_its_room() {
+    let mut world = World::new(6);
+    world.create("v", 64 * MIB).unwrap();
+    (A..=B).for_each(|host| world.share(host, "v"));
+    let (offset, data) = (0, vec![1; 4096].into());
+    let task = world.request(A, "v", Request::Write { offset, data });
+    world.wait_for(task).unwrap();
+
+    // No steward closes the log that the end of an attachment fences.
+    let passive = Overrides {
+        is_passive: true,
+        ..Overrides::default()
+    };
+    world.manager.set_overrides(&passive);
+    let (volume, node) = ("v".into(), Some("b".into()));
+    world
+        .admin(stonework_control::message::AdminRequest::Detach { volume, node })
+        .unwrap();
+    world.run_until(|world| world.record("v").log.is_fenced);
+    let attachment = world.find(A, "v").unwrap().attachment;
+    let quota_parts = world.quota_parts("v") + 1;
+    world.start_manager_on(world.manager.copy(), Provenance::Backup);
+    world.manager.set_overrides(&passive);
+    world.run(5 * SECOND);
+
+    let room = Petition::Room {
+        quota_parts,
+        wished_parts: quota_parts,
+    };
+    let answer = world
+        .petition(A, &attachment, room)
+        .map(|it| it.log.is_fenced);
+    assert_eq!(
+        answer,
+        Err(RefusalKind::Unavailable),
+        "a promise is broken: Wrong: ENOSPC on empty disks"
+    );
 }
