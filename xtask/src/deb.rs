@@ -23,10 +23,7 @@ const COMPLETIONS: [(&str, &str); 3] = [
 /// Leaves the package in `dist/`.
 pub fn run() -> Result<()> {
     packages::install_for_packaging()?;
-    crate::run(&mut cargo(
-        "build --profile dist --locked --package stonework",
-    ))?;
-    let binary = target().join("dist/stonework");
+    let binary = crate::profiled::build()?;
     let work = target().join("deb");
     if work.exists() {
         fs::remove_dir_all(&work)?;

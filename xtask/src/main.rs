@@ -7,6 +7,7 @@ mod docs;
 mod journal;
 mod mutants;
 mod packages;
+mod profiled;
 mod python;
 mod releases;
 mod stages;
@@ -60,6 +61,8 @@ enum Task {
         #[arg(value_parser = ["advisories", "bans", "licenses", "sources"])]
         checks: Vec<String>,
     },
+    /// Build the command with profile-guided optimisation, as the package has it, and print its path
+    Profiled,
     /// Build the Debian package in dist/, and check it and its systemd units
     Deb,
     /// Measure a lived-in cluster beside Ceph, which it installs, and make the tables and plots of
@@ -284,6 +287,7 @@ fn main() -> ExitCode {
         Task::Journal { check: true } => journal::check(),
         Task::Journal { check: false } => journal::write(),
         Task::Deny { checks } => deny(&checks),
+        Task::Profiled => profiled::build().map(|binary| println!("{}", binary.display())),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
         Task::Mutants { names, sample } => mutants::run(&names, sample),

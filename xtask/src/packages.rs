@@ -147,6 +147,23 @@ pub fn install_for_packaging() -> Result<()> {
     install(FOR_PACKAGING).map(drop)
 }
 
+/// The program that merges counts. It reads only those of its own major `version` of LLVM.
+pub fn llvm_profdata(version: &str) -> Result<PathBuf> {
+    let libraries = crate::output(Command::new("rustc").args(["--print", "target-libdir"]))?;
+    let rustups = PathBuf::from(libraries.trim()).with_file_name("bin/llvm-profdata");
+    if rustups.exists() {
+        return Ok(rustups);
+    }
+    let (program, package) = (
+        format!("llvm-profdata-{version}"),
+        format!("llvm-{version}"),
+    );
+    install(&[(&program, &package)]).with_context(|| {
+        format!("llvm-profdata of LLVM {version} is missing\nhint: run `rustup component add llvm-tools`")
+    })?;
+    Ok(program.into())
+}
+
 pub fn install_pip() -> Result<()> {
     install(&[("pip3", "python3-pip")]).map(drop)
 }
@@ -179,7 +196,7 @@ fn is_missing(program: &str) -> bool {
 }
 
 /// Returns whether any was missing.
-fn install(programs: &[Program]) -> Result<bool> {
+fn install(programs: &[(&str, &str)]) -> Result<bool> {
     let packages: Vec<_> = programs
         .iter()
         .filter(|(program, _)| is_missing(program))
