@@ -32,6 +32,9 @@ use crate::space::Space;
 /// this many unwanted leaves lie between.
 const MAX_SKIPPED_ROWS: u8 = 4;
 
+/// The leaves of so many parts are checksummed on another thread, since they would hold the loop up for 50 µs or more.
+const MIN_PARTS_ASIDE: usize = 8;
+
 /// Why the bytes of a slot are of no use.
 enum Failure {
     NoSuchRow,
@@ -297,10 +300,19 @@ impl PartStore {
         images: Vec<(u8, PartImage)>,
         slots: &[Slot],
     ) -> io::Result<()> {
+        let is_long = images.len() >= MIN_PARTS_ASIDE;
+        let checksum = move || {
+            let pages = Vec::from_iter(images.iter().map(|(_, image)| ProofPage::of(image)));
+            Ok((images, pages))
+        };
+        let (images, pages) = match is_long {
+            true => self.disk.run(checksum).await?,
+            false => checksum()?,
+        };
+
         let mut proof_pages = Buffer::zeroed(images.len() * PAGE_BYTES);
         let rooms = proof_pages.as_chunks_mut().0.iter_mut().zip(slots);
-        for (&(part, ref image), (room, &slot)) in images.iter().zip(rooms) {
-            let page = ProofPage::of(image);
+        for ((&(part, _), page), (room, &slot)) in images.iter().zip(pages).zip(rooms) {
             page.encode(PartName { part, ..name }, room);
             self.cache.borrow_mut().insert(slot, page);
         }

@@ -25,8 +25,9 @@ use crate::error::Fault;
 use crate::options::Traffic;
 
 /// The most that the device is given of the two bulk lanes at once. More would only queue in front of
-/// the journal, whose sync also waits for all that the device has cached.
-const MAX_BULK_BYTES: usize = 1 << 20;
+/// the journal, whose sync also waits for all that the device has cached. It is more than the largest column, or
+/// a stream would leave the device idle from each write's end until the next turn.
+const MAX_BULK_BYTES: usize = 1152 << 10;
 
 /// While guests read, it is given only this much, or else this fraction of what waits. One cleaning then
 /// trickles past the reads, and yet a long queue drains at full speed.

@@ -15,7 +15,7 @@ use super::ring::Ring;
 use super::task::{Direction, Done, Task};
 
 /// One thread syncs the slots and one allocates space, so that neither waits for the other. The
-/// rest look into transfers that have failed.
+/// rest checksum long columns, and look into transfers that have failed.
 const BLOCKING_THREADS: usize = 4;
 /// The threads that do the transfers if io_uring does not.
 const TRANSFER_THREADS: usize = 8;
