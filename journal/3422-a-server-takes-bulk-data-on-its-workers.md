@@ -50,3 +50,23 @@ The switches are in 2c44da09, on the branch `lost/server-batches`.
 
 All writes of slots shared one queue with the cleaner's reads, of which the device gets 256 KiB to 1 MiB at a time. A host may have 8 MiB of background work in progress, so a guest's large write could wait for all that.
 Guests' Puts now have a lane of their own, and the two take turns. Going first always would let a stream starve a rebuild, and passing the window would put a stream's megabytes in front of the journal. A test counts the transfers that are passed. The gain in time was not measured alone.
+
+## P17
+
+[`intake`](../docs/LAB.md#one-servers-intake) offered 2 GB/s from six hosts to one real server, in columns of 1 MiB, on tmpfs. The server without all the changes above and the one with them took turns on an otherwise idle EPYC VM. The CPU time includes tmpfs's copy.
+
+| | before | after |
+|---|--:|--:|
+| GB/s | 1.12; 0.89; 1.05 | 1.53; 1.67; 1.76 |
+| … crash-only | 1.23; 1.21; 1.08 | 1.79; 1.61; 1.67 |
+| CPU-seconds a GB | 1.91; 2.13; 1.97 | 2.06; 1.95; 1.80 |
+| … crash-only | 1.06; 1.07; 1.20 | 1.11; 1.23; 1.20 |
+| the loop's CPU-seconds a GB | 0.87; 1.12; 0.95 | 0.62; 0.56; 0.53 |
+| a quiet host's median wait; its p99, ms | 0.83 to 1.02; 2.6 to 3.2 | 0.50 to 0.60; 2.2 to 3.1 |
+
+The medians of the two rates are equal, and the checks cost 1.5 to 1.9 times the CPU. **But neither server reached 2 GB/s.** We had expected the workers to take most reads off the loop, and it was still nine tenths busy.
+
+Two causes showed afterwards. The window of 1 MiB was smaller than one column with its proofs, so the device had one write at a time, and idled until the next turn. And the loop's largest item was the CRC of leaves that another core had just checked, at 19%.
+So the window now takes two columns, and a thread checksums the long ones. On the busy machine, in one run each, that took 1.11 to 1.46 GB/s, and the loop from 0.39 to 0.24 CPU-seconds a GB. Crash-only went from 1.22 to 1.68. **It has not been run on a quiet machine.**
+
+The quiet runs also had the main load and three closed loops on a cluster. Their figures were lost, since a missing program's errors pushed them out of the output that was kept.

@@ -493,6 +493,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3420](3420-the-default-code-follows-the-cluster.md) | The default code follows the cluster |
 | [3421](3421-where-a-servers-time-goes.md) | Where a server's time goes, and why its journal has a tail |
 | [3422](3422-a-server-takes-bulk-data-on-its-workers.md) | A server takes bulk data on its workers, and copies it no more |
+| [3423](3423-the-package-is-optimised-by-a-profile.md) | The package is optimised by a profile |
 | [3440](3440-reminders-in-place-of-copies.md) | Reminders in place of copies |
 | [3441](3441-what-a-write-and-a-small-read-cost.md) | What a write and a small read cost |
 | [3442](3442-a-reads-own-get-counts-for-its-fence-check.md) | A read's own Get counts for its fence check |
