@@ -24,6 +24,8 @@ from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS, gateway_of, is_opened
 HEAVY = {"mix": "writes", "depth": 32, "pause": 0, "most": 16}
 LIES = [*faults.SERVER_LIES, "overlist", "lose-commits"]
 COLLECTION_SECONDS = 90
+# These leave a write that no reader can finish, so a read of its block may wait for a manager to close the log (P43).
+UNFINISHED_LIES = "wrong-fingerprints", "forged-tags"
 
 
 def usual_volumes(c):
@@ -498,10 +500,12 @@ def sharers(c):
     modes = "partial-commit junk-hashes mixed-blocks wrong-fingerprints never-commit forged-tags".split()
     for mode, in_league in ("largest-stamp", False), *itertools.product(modes, [False, True]):
         beside_a_lying_sharer(c, mode, in_league)
+        if mode in UNFINISHED_LIES:
+            beside_a_lying_sharer(c, mode, in_league, has_manager=True)
     return "P42"
 
 
-def beside_a_lying_sharer(c, mode, in_league):
+def beside_a_lying_sharer(c, mode, in_league, has_manager=False):
     """`lie-client` attacks a volume of its own. Pipes in place of two key files stop it just before and after that."""
     keys, block = c.directory / "keys", 3
     liar_key, witness_key = keys / f"liar-{mode}.key", keys / f"witness-{mode}.key"
@@ -527,7 +531,7 @@ def beside_a_lying_sharer(c, mode, in_league):
     os.close(pipe)
 
     # The liar's bytes are not the recorder's, so the judge is not told of this volume.
-    def read(attachment, patience=PATIENCE_SECONDS):
+    def read(attachment, patience, block):
         async def call():
             link = await Link.open(attachment.uri)
             return hash(await link.send([(READ, block * 4096, 4096, b"")])[0])
@@ -537,21 +541,28 @@ def beside_a_lying_sharer(c, mode, in_league):
         except (asyncio.TimeoutError, Lost, Refused):
             return None
 
+    def read_both(may_wait, block=block):
+        values = [read(each, 1 if may_wait else PATIENCE_SECONDS, block) for each in both]
+        return [value for value in values if value is not None or not may_wait]
+
+    may_wait = mode in UNFINISHED_LIES and not has_manager
     mode += " --league" * in_league
-    with c.dead("manager"):
-        values = [read(each) for each in both]
+    claim = f"after `{mode}`, and with {'a' if has_manager else 'no'} manager,"
+    with c.dead(*["manager"] * (not has_manager)):
+        values = read_both(may_wait)
         for first in range(c.n):
             with c.paused(*(c.servers * 2)[first : first + c.f]):
                 # A league already has the f faulty servers. Without f more there may be no quorum, so a read may wait.
-                values += filter(None, (read(each, 1) for each in both)) if in_league else map(read, both)
+                values += read_both(may_wait or in_league)
             if None in values:
                 break
         # A half-committed version takes effect when a reader first meets it. A value that has gone must not return.
         runs = [value for value, _ in itertools.groupby(values)]
-        c.verdict("P10 P43", None not in values, f"after `{mode}`, and with no manager, its block can be read")
-        c.verdict("P5", len(runs) == len(set(runs)), f"after `{mode}`, {len(values)} reads see {len(runs)} values in turn")
+        values += read_both(False, block=1000) if may_wait else []
+        c.verdict("P10 P43", None not in values, f"{claim} {'another' if may_wait else 'its'} block can be read")
+        c.verdict("P5", len(runs) == len(set(runs)), f"after `{mode}`, the reads see {len(runs)} values in turn")
         calls = [(each, WRITE, block, 1) for each in both]
-        c.must_end("P10 P43", f"after `{mode}`, and with no manager, correct sharers overwrite its block", calls)
+        c.must_end("P10 P43", f"{claim} correct sharers overwrite its block", calls)
     c.must_end("P10", f"after `{mode}`, and with the manager, they do", calls)
     for each in both:
         c.retire(each)
