@@ -43,3 +43,20 @@ After a move, 200 lines do TLS 1.3's records. Those of `net` could not serve, si
 
 The test kills either process at each message, through a relay on the socket, so the product has no hook for it. It found that a client which came back to the old gateway between the successor's death and its discovery opened a volume that had moved, and waited for ever.
 Such connections are now taken back too. A reading found that any failure of the old process but its death would have made both open all volumes. It now tells the successor to end, and waits for that.
+
+## The pause, which is not shown to be under 100 ms
+
+All figures are from a machine of 32 cores with a load of about 100 from other work, with the dev profile and six servers on one disk. None has been taken on a quiet one.
+
+| a guest's longest request, in ms | with no handover | with one |
+|---|--:|--:|
+| exclusive, one request at a time | 10 | 90 |
+| two sharers, the same | 12, 14 | 116, 136 |
+| fio, 4 KiB, reads and writes at a depth of 32 | 46 | 107, 84 |
+| fio, 4 KiB writes at a depth of 32 | 19 | 92, 88 |
+| fio, 1 MiB writes at a depth of 8 | 107 | 179, 168 |
+
+Those are single runs. In `handover.py unix`, beside QEMU, fio and new connections, eight handovers gave the exclusive guest 94 to 513 ms, and the sharers 120 to 304.
+
+The old gateway logs each volume's steps. Draining mostly took under 10 ms, the release 20 to 70, and the claim 10 to 40. The opening follows. So the pause is its durable steps in a row: the release's commit and record, the claim, and the opening's record.
+The next things to try are to make the claim and the opening one petition, and to dial the servers before the pause. A sharer also waits for the close of its log, and then for the rest of a pause that doubles from 20 ms, which the new record could end.
