@@ -43,4 +43,16 @@ A shared log with room is still closed after a member's restart, since the annou
 
 The commits that are put off are not in the second column. They are at most one for each volume. The change of seats plays no part here, since no server stays down for 2 s.
 
+The builds before and after this change then took turns on a machine of 32 cores that ran nothing else. The fleet had 48 servers, 400 hosts, 3,200 volumes and 2,000 calls a second, and one rack restarted every 3 s.
+
+| three runs | before | after |
+|---|--:|--:|
+| commits a second | 810; 667; 803 | 11; 11; 11 |
+| exclusive volumes: the longest call, ms | 410; 561; 444 | 53; 46; 60 |
+| their writes' p99 | 105; 91; 82 | 16; 12; 18 |
+| shared volumes: the longest call | 207; 225; 171 | 123; 67; 106 |
+
+The target was 250 ms. The second build also has [the change of seats, and the pace of shared closes](3321-a-commit-changes-a-seat.md). Only the last row can owe anything to those.
+A minute after the first restart, about 1,000 commits that had been put off fell due together. Exclusive guests' calls then took up to 137 ms, and sharers' up to 208.
+
 **The price:** in a fleet, a restarted server counts among the f for up to a minute, and the health is `degraded` for as long. A rolling restart that does not use `can-stop` can so have several such servers at once. That matters only if their disks have gone back unnoticed.

@@ -47,6 +47,32 @@ Being last is no sign, since some member always is. A member must be 20 ms behin
 
 Accusations of silence move nothing. After a power cut every host has some to make.
 
+## Shared logs
+
+They have no holder, so a dead member still costs each a close. The steward began 32 at once on its one thread. Now a log that still works waits while four closes are younger than 250 ms. Counted with no clock, at most 4 of 24 volumes are fenced at a time.
+The first version woke the waiting logs only when the steward reported its end. But a review ends most closes before that report, so the logs waited for the next tick.
+
+## What it gains, and a miss
+
+The method is that of [3320](3320-a-restart-retires-nothing.md), with 48 servers on a quiet machine. A rack was killed in the same fleet, 6 s after the rolling restart. No read was wrong, and nobody was deposed.
+
+| a dead rack, three runs, ms | before | after |
+|---|--:|--:|
+| exclusive volumes: the longest write | 365; 393; 297 | 285; 184; 224 |
+| the longest read | 188; 118; 136 | 227; 236; 211 |
+| writes' p99 | 84; 63; 49 | 125; 114; 119 |
+| shared volumes: the longest call | 313; 108; 158 | 238; 342; 352 |
+| commits a second, over 15 s | 107; 109; 104 | 189; 191; 189 |
+
+**The target of 250 ms is missed in all three runs,** and all but the longest write got worse. Writes now take no longer than reads, so the pause is gone. The stories show that too: a guest reads and writes while the commit is held and no manager runs.
+
+My guess was that the pause was the whole tail. What is left is probably the hosts' own queue: 100 hosts share each thread here, and the window of demands lets 600 to 800 commits a second through. That was not profiled.
+
+The comparison also favours the first build. It had just committed every volume several times in the rolling restart. The second had a minute of writes to commit, and its timers fell due in the same seconds. A dead rack in a fresh fleet was not timed on the quiet machine.
+On a busy one with 480 volumes, one run each, the longest call was 142 ms before and 138 after. The pace of shared closes was not timed by itself, and these figures show no gain from it.
+
+The next thing to try is a smaller window for repairs. It was tuned for guests that pause until their commit is signed, and now only the spare member waits for that.
+
 ## The price
 
 The log has no spare member from the commit's number until its record. If another member is silent then, writes wait as they did before, and without a manager they wait for one. A holder that leaves its whole log first asks whether a manager runs, and this one does not.
