@@ -16,6 +16,18 @@
 
 The two builds took 14 and 8 minutes on a few cores of a busy machine. The package is no longer the same bytes from one build to the next, since the counts vary.
 
+## What it gains
+
+Three servers of one cluster ran this build, and three a release build of the same commit with thin LTO. The machine was busy, and every answer was right. These are hundredths of a CPU-second for each server, without the one that the main load stops.
+
+| | release | by the profile | saved |
+|---|--:|--:|--:|
+| the main load at 4,000 a second, 10 s | 315; 317 | 297; 295; 291 | 7% |
+| … with the servers swapped | 334; 336; 337 | 299; 305 | 10% |
+| 4 KiB writes, 8 s | 436; 432; 430 | 412; 410; 407 | 5% |
+
+Nearly all of it is time in user space. Whole clusters in turn did 1,253 and 1,657 I/Os for each CPU-second, against 1,201 and 1,413, which shows little more than the machine's noise. The main load is also what the build was trained on, at another rate and size.
+
 ## Not measured
 
 The task has run to its end, and the package's later steps were not run again.
