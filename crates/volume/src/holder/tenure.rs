@@ -392,7 +392,9 @@ impl Tenure {
         };
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
         draft.loan = self.space.borrow().quota.report(prepared.copied_blocks);
-        self.space.borrow_mut().note_prepared(&prepared);
+        self.space
+            .borrow_mut()
+            .note_prepared(&prepared, &self.writer.borrow().load());
         shared.work.notify();
 
         let adds = prepared

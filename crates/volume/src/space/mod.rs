@@ -107,7 +107,7 @@ struct Committing {
     began: Time,
     /// The parts that were free when it began.
     free_parts: u64,
-    /// While anything is being stored: the most parts that the volume may then take, apart from what
+    /// While anything is being stored or cleaned: the most parts that the volume may then take, apart from what
     /// the guest begins above the commit.
     ceiling_parts: Option<u64>,
     /// Of those, the copies that it takes in, and those that it may begin for the next.
@@ -115,6 +115,8 @@ struct Committing {
     ahead_parts: u64,
     /// The blocks that the guest may write during a cleaning.
     share_blocks: Option<u64>,
+    /// Whether a change has waited for space meanwhile.
+    has_starved: bool,
     pace: Option<Pace>,
     has_more: bool,
 }
@@ -401,6 +403,9 @@ impl Space {
     /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
     /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
     pub fn note_starvation(&mut self) {
+        if let Some(commit) = &mut self.committing {
+            commit.has_starved = true;
+        }
         if self.last.was_futile && self.quota.may_ask() {
             self.is_starving = true;
             let needed = self.quota.parts() + self.target_room();
@@ -457,6 +462,7 @@ impl Space {
             copied_parts,
             ahead_parts,
             share_blocks: plan.share_blocks,
+            has_starved: false,
             pace: plan.pace,
             has_more: false,
         });
@@ -624,8 +630,9 @@ impl Space {
 
     /// It is `None` unless a cleaning is in flight.
     fn is_guest_fast(&self, load: &Load) -> Option<bool> {
-        let share_blocks = self.committing.as_ref()?.share_blocks?;
-        Some(load.active.written_blocks as f64 > MAX_GENTLE_USE * share_blocks as f64)
+        let commit = self.committing.as_ref()?;
+        let gentle_blocks = MAX_GENTLE_USE * commit.share_blocks? as f64;
+        Some(commit.has_starved || load.active.written_blocks as f64 > gentle_blocks)
     }
 
     /// When the guest may write more, given what it has written during the commit in flight.
@@ -635,12 +642,21 @@ impl Space {
     }
 
     /// The commit in flight has stored all that it will, but for the copies that it has begun for the next.
-    pub fn note_prepared(&mut self, prepared: &Prepared) {
+    pub fn note_prepared(&mut self, prepared: &Prepared, load: &Load) {
         let now = self.time();
         self.ahead_parts = prepared.ahead_parts.map(|parts| self.with_pages(parts));
+        // A guest that has outrun a cleaning would take the room of its pages, and all that its record frees,
+        // before the next one begins. Each would then be smaller than the last.
+        let stored =
+            (self.quota.parts()).saturating_sub(self.segments.free_parts() + load.active.parts);
+        let kept = stored + self.index_parts(load.frozen.runs);
+
         let commit = self.committing.as_mut().expect("a commit is in flight");
-        commit.ceiling_parts = (commit.ceiling_parts.zip(self.ahead_parts))
-            .map(|(ceiling, ahead)| ceiling - commit.ahead_parts + ahead);
+        let ceiling = commit.ceiling_parts.expect("it is being stored") - commit.ahead_parts;
+        commit.ceiling_parts = match self.ahead_parts {
+            Some(ahead) => Some(ceiling + ahead),
+            None => commit.share_blocks.map(|_| ceiling.min(kept)),
+        };
         commit.has_more = prepared.has_more;
 
         // The time that the manager then takes is left out, since it may be away.
