@@ -30,11 +30,18 @@ The first volume to ask is served first. One that gets less than a quarter of it
 | scattered, with 16 KiB | 4.94 | 19.4 | |
 | scattered, in step | 0.78 | 0.64 | 0.64 |
 
-The walks take 0.3 at any size. The rest is for seeing whether a victim's blocks are still live, and for rewriting their leaves.
+The walks take 0.3 at any size. The rest is for seeing whether a victim's blocks are still live, and for rewriting their leaves. In that table a lot is a 512th of the volume.
+A real one has at most a GiB, so in a larger volume fewer of its blocks share a leaf. With 16 GiB and smaller lots:
+
+| a lot's share is as in | 512 GiB | 3 TiB | 16 TiB |
+|---|--:|--:|--:|
+| light | 0.32 | 0.44 | 0.66 |
+| scattered | 0.64 | 0.98 | 1.36 |
 
 ## What the model leaves out
 
-- **A lot there is a 512th of the volume, and a real one has at most a GiB.** Beyond 512 GiB fewer of a lot's blocks share a leaf, so the lookups rise from about 0.35 towards 1 for each copy, and the sum towards 1.3 and the rewritten leaves. That is calculated.
+- **The inner pages of a real huge volume have smaller deltas,** so it rewrites more leaves than the model does. No volume that is large enough to reserve memory was run on real processes.
+- The lookups are most of what is left.
   A census that kept its victims' pointers, and struck out what later commits change, would need no lookups. It was not built: the index would no longer have the last word on what is copied.
 - **A holder that has just opened such a volume has no victims.** If the volume is short of room, its guest waits for one whole census, which is about a minute of CPU for each TiB.
 - The steward has no such memory, so shared and idle volumes are cleaned as before.

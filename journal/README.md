@@ -487,6 +487,7 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3361](3361-spare-space-is-lent-by-copies.md) | Spare space is lent by copies |
 | [3362](3362-a-recovering-manager-refused-a-sharer-by-silence.md) | A recovering manager's answer passed for a refusal |
 | [3380](3380-what-slow-writes-wait-for.md) | What slow writes wait for |
+| [3381](3381-the-cleaner-copies-while-it-commits.md) | The cleaner copies while it commits, and paces only a guest that has outrun it |
 | [3382](3382-a-census-in-step-with-its-volume.md) | A census in step with its volume |
 | [3400](3400-what-a-gateways-worker-spends-its-time-on.md) | What a gateway's worker spends its time on |
 | [3401](3401-a-crew-of-threads-runs-a-workers-errands.md) | A crew of threads runs a worker's errands |
