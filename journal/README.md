@@ -502,3 +502,5 @@ tells what was true when it was written, and is not updated afterwards. [The doc
 | [3444](3444-a-host-fetches-an-images-block-once.md) | A host fetches an image's block once |
 | [3445](3445-a-sharer-waited-for-good-in-a-log-that-was-opened-again.md) | A sharer waited for good in a log that was opened again |
 | [3460](3460-a-fleets-faults-after-the-window-and-the-watch.md) | A fleet's faults, after the window of demands and the quiet hosts |
+| [3500](3500-seats-loans-and-threads-on-real-processes.md) | Seats, loans and threads on real processes |
+| [3501](3501-a-full-server-may-not-get-a-rotten-part-back.md) | A full server may not get a rotten part back |
