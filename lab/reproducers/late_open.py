@@ -11,7 +11,7 @@ from rig import *
 
 NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
 # Whether the last TLS record is as long as a claim, and as the request to open which follows that.
-is_petition = lambda data: data[-70:-65] == b"\x17\x03\x03\x00\x41"
+is_petition = lambda data: data[-80:-75] == b"\x17\x03\x03\x00\x4b"
 spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
 petitions = []
 armed, caught, release, down = threading.Event(), threading.Event(), threading.Event(), threading.Event()
