@@ -30,3 +30,8 @@ Twelve clones of an image of 256 MiB were on one gateway with the default memory
 
 The roofline is each block once: 1,024 and 6,144 Gets. A range that fits reaches it. With twice the cache's size, readers that drift apart fetch two fifths more. The last row would gain nothing from a cache that evicts the least recently used.
 The CPU falls far less than the Gets, since every read still makes its fence check, and is decrypted and sent to its guest.
+
+## Its memory came from the wrong place
+
+Taking half of the shared budget lowered a volume's share of it from 48 MiB to about 16, with the default memory. One write of 20 MiB that waited for room then kept out an overwrite behind it, which needs none.
+Two scripts on full disks showed that, by failing to set their case up. So the images now get a quarter of the volumes' memory after all, which is about 50 MiB. The figures above are from before that change, and what the smaller caches and buffers cost was not timed.

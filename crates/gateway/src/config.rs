@@ -288,7 +288,7 @@ impl Config {
     }
 
     /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
-    /// sixteenth, and the volumes get half of the rest. The shared budget and the images have the other half.
+    /// sixteenth, and the shared budget gets half of the rest. The volumes and the images have the other half.
     fn spare_bytes(&self) -> u64 {
         self.memory_bytes.saturating_sub(self.min_memory_bytes())
     }
@@ -314,12 +314,12 @@ impl Config {
 
     /// The [shared budget](crate::budget) for requests and replies.
     pub(crate) fn request_bytes(&self) -> u64 {
-        MIN_REQUEST_BYTES + (self.rest_bytes() / 2 - self.image_bytes()) / REQUEST_OVERHEAD_FACTOR
+        MIN_REQUEST_BYTES + self.rest_bytes() / 2 / REQUEST_OVERHEAD_FACTOR
     }
 
     /// What all workers together keep of the blocks that clones inherit.
     pub(crate) fn image_bytes(&self) -> u64 {
-        u64::from(self.has_ample_memory()) * self.rest_bytes() / 4
+        u64::from(self.has_ample_memory()) * self.rest_bytes() / 8
     }
 
     pub(crate) fn state_dir(&self) -> PathBuf {
@@ -330,7 +330,7 @@ impl Config {
 
     /// What the volumes of one worker share, for their caches and their unpacked writes.
     pub(crate) fn volume_bytes(&self) -> usize {
-        let further_bytes = self.rest_bytes() / 2 - self.census_bytes();
+        let further_bytes = self.rest_bytes() / 2 - self.census_bytes() - self.image_bytes();
         (MIN_VOLUME_BYTES + further_bytes / self.worker_count() as u64) as usize
     }
 
