@@ -57,6 +57,30 @@ Sixteen volumes of 80 MiB on six disks of 500 MiB, on real processes, on a busy 
 
 The last row has a figure for each 4 s, and includes the idle volumes' cleaning.
 
+**The loans' own gain at full size.** d9965add and e0ee7ec8 took turns three times on a quiet EPYC VM of 32 cores. Sixteen volumes of 512 MiB lay on disks of twice the data at 4+2, in memory. They were filled, and overwritten half a time by 64 KiB.
+The rows then followed one another. The copies are the gateway's count. The script is `probe/big.py` at 0b9c3bdd, on the branch `lost/space-probe`, with `TT=0.55`.
+
+| | before | with loans |
+|---|--:|--:|
+| the main load at 12,000, copies in its first 8 s | 1.37, 1.63, 1.64 | 1.58, 1.60, 1.58 |
+| … in its second | 0.70, 0.90, 0.87 | 0.59, 0.60, 0.65 |
+| … in its third | 0.57, 0.64, 0.64 | 0.29, 0.30, 0.26 |
+| a provider's load at 2,500 for 8 s: the seconds that writes waited | 1.5, 1.4, 1.4 | 0.2, 0.4, 0.4 |
+| one volume among 15 idle ones, 16 KiB writes: disk bytes for a byte, in its first 4 s | 6.27, 6.15, 6.14 | 5.35, 5.32, 5.41 |
+| … in its third | 6.09, 6.03, 5.94 | 4.33, 4.33, 4.29 |
+| … the MiB that it wrote then | 306, 360, 343 | 807, 880, 881 |
+| 256 volumes of 64 MiB, a provider's load at 8,000, copies in its first 9 s | none, 1.27, 1.29 | 1.03, 1.26, 1.25 |
+
+- The main load's copies were still falling with both builds, so these are no steady state, and cannot be set beside figures of longer runs.
+- **The target of 0.6 for 256 volumes is not shown.** Those runs ended at their time limit, while the loans were still moving. Their disks had each volume's fixed charge on top of twice the data.
+- The loan for a burst was not measured by itself. Ten minutes without a manager were played only beside the simulated manager.
+
+## What is open
+
+- A holder that can return nothing does not answer an urgent recall. Its uncommitted data looks like a loan, so a neighbour may wait a second for its new log. That is the likely cause of a pause of 1.1 to 1.4 s near the end of a first fill of nearly full disks.
+- New blocks that need more than the free sixteenth have up to eight borrowers of a server clean all their garbage away, and not just what is needed.
+- Each close of a shared volume asks for room, which lifts a recall in the background. So such a volume gives space back only when somebody needs it.
+
 ## Wrong guesses
 
 - **That a recall could take half of any excess.** A lone volume that had the whole disk found the reserve low, and cleaned itself for nobody.
