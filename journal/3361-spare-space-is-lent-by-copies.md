@@ -58,7 +58,7 @@ Sixteen volumes of 80 MiB on six disks of 500 MiB, on real processes, on a busy 
 The last row has a figure for each 4 s, and includes the idle volumes' cleaning.
 
 **The loans' own gain at full size.** d9965add and e0ee7ec8 took turns three times on a quiet EPYC VM of 32 cores. Sixteen volumes of 512 MiB lay on disks of twice the data at 4+2, in memory. They were filled, and overwritten half a time by 64 KiB.
-The rows then followed one another. The copies are the gateway's count. The script is `probe/big.py` at 0b9c3bdd, on the branch `lost/space-probe`, with `TT=0.55`.
+The rows then followed one another. The copies are the gateway's count. The script is `probe/big.py` at 592843e2, on the branch `lost/space-probe`, with `TT=0.55`.
 
 | | before | with loans |
 |---|--:|--:|

@@ -18,7 +18,7 @@ The wait ends 0.5 ms after the last write in flight, and after 20 ms in any case
 
 ## In turns
 
-64ac31c0 and the branch `lost/bytes-eager-gathering` took three turns each, on 16 cores of an idle EPYC VM with one disk. That branch has the first two rules, the third while a file exists, and the script.
+64ac31c0 and the branch `lost/bytes-eager-gathering` (ea427ff3) took three turns each, on 16 cores of an idle EPYC VM with one disk. That branch has the first two rules, the third while a file exists, and the script.
 Each figure is two seconds of random writes on volumes of 256 MiB with room to spare. Every answer was right.
 
 | | before | deep and throttled | eager |
