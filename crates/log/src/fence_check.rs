@@ -4,6 +4,10 @@
 //! read is answered only once 2f+1 members have said that the log is open, to a request that was first
 //! sent after the read arrived. A close needs q members to have stored the fence, and one of those is
 //! then among the 2f+1 and correct.
+//!
+//! Any such request will do, since the answers to `Get`s and `Append`s say the same. So a
+//! check asks only for what this turn's `Get`s will not bring. It does not count on an `Append`, whose answer waits
+//! for a sync, but prefers the members to which something goes anyway: its `Confirm` then shares their packets.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -12,17 +16,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
+use smallvec::SmallVec;
 use stonework_map::{Log, LogId, ServerId};
 use stonework_mutant::mutant;
-use stonework_task::{Round, Session, Sleep, first};
+use stonework_task::{Round, Session, first};
 use stonework_wire::{Body, Priority, Reply};
 
-/// Each member that is asked costs a wake-up at both ends, so only 2f+1 are asked at first. The others
+/// Each member that is asked costs a wake-up at both ends, so only 2f+1 are counted on at first. The others
 /// are asked when those have taken this many times as long as usual, within these bounds.
 const PATIENCE_FACTOR: u32 = 3;
 const MIN_PATIENCE: Duration = Duration::from_micros(500);
 const MAX_PATIENCE: Duration = Duration::from_millis(20);
 
+type Members = SmallVec<[ServerId; 12]>;
 type Check = Shared<LocalBoxFuture<'static, ()>>;
 
 struct State {
@@ -30,7 +36,8 @@ struct State {
     log: LogId,
     /// The members, with those that answered the last check in front.
     members: RefCell<Vec<ServerId>>,
-    usual: Cell<Duration>,
+    /// How long a check takes that counts on no `Get`, and one that does.
+    usual: [Cell<Duration>; 2],
     /// The check that has sent nothing yet, and so covers every read that arrives.
     unsent: RefCell<Option<futures::future::WeakShared<LocalBoxFuture<'static, ()>>>>,
 }
@@ -46,7 +53,7 @@ impl FenceCheck {
             session: session.clone(),
             log: log.id,
             members: RefCell::new(log.members.iter().map(|seat| seat.server).collect()),
-            usual: Cell::new(Duration::ZERO),
+            usual: Default::default(),
             unsent: RefCell::new(None),
         }))
     }
@@ -68,58 +75,100 @@ impl FenceCheck {
     async fn run(self) {
         let State {
             session,
+            log,
             members,
             usual,
             unsent,
-            ..
         } = &*self.0;
-        let context = session.context();
+        let (context, confirmations) = (session.context(), session.confirmations());
         context.quiet().await;
         if !mutant!(joins_sent_check) {
             unsent.take();
         }
 
+        let (since, began) = (context.send_mark(), context.now());
         let needed =
             session.volume().code.log().witnesses() - usize::from(mutant!(few_confirmations));
-        let mut order = members.borrow().clone();
-        order.sort_by_key(|&server| context.is_down(server));
-        let (asked, mut spare) = order.split_at(needed);
+        let has_confirmed = |server: &ServerId| confirmations.has_confirmed(*server, *log, since);
+        let is_done = || {
+            members
+                .borrow()
+                .iter()
+                .copied()
+                .filter(has_confirmed)
+                .count()
+                >= needed
+        };
 
-        let began = context.now();
-        let mut patience =
-            context.sleep((usual.get() * PATIENCE_FACTOR).clamp(MIN_PATIENCE, MAX_PATIENCE));
+        let (order, expected) = self.rank();
+        let asked = expected..needed.max(expected);
         let mut round = session.round(Priority::Guest);
-        self.ask(&mut round, asked);
+        self.ask(&mut round, order[asked.clone()].iter().copied());
 
-        let mut confirmed = Vec::with_capacity(needed);
-        while confirmed.len() < needed {
-            match next_yes(&mut round, (!spare.is_empty()).then_some(&mut patience)).await {
-                Some(server) => confirmed.push(server),
-                None => self.ask(&mut round, std::mem::take(&mut spare)),
+        let usual = &usual[usize::from(expected > 0)];
+        let patience = (usual.get() * PATIENCE_FACTOR).clamp(MIN_PATIENCE, MAX_PATIENCE);
+        let ask_the_rest = async {
+            context.timeout(patience, next_no(&mut round)).await;
+            let rest = order[..asked.start].iter().chain(&order[asked.end..]);
+            self.ask(&mut round, rest.copied().filter(|it| !has_confirmed(it)));
+            loop {
+                next_no(&mut round).await;
+            }
+        };
+        first(confirmations.changed().until(is_done), ask_the_rest).await;
+
+        usual.set((usual.get() * 7 + (context.now() - began).min(MAX_PATIENCE)) / 8);
+        members.borrow_mut().sort_by_key(|it| !has_confirmed(it));
+    }
+
+    /// The members in the order in which they are counted on, and how many of the first need no asking.
+    fn rank(&self) -> (Members, usize) {
+        let State { session, log, .. } = &*self.0;
+        let (context, volume) = (session.context(), session.volume().id);
+        let members = self.0.members.borrow();
+        let mut ranked: SmallVec<[_; 12]> = members.iter().map(|&it| (Cost::Packet, it)).collect();
+        context.preview_requests(|server, request| {
+            if request.priority == Priority::Guest
+                && let Some((cost, _)) = ranked.iter_mut().find(|(_, it)| *it == server)
+            {
+                *cost = (*cost).min(match request.body {
+                    Body::Get { .. } if request.volume == volume => Cost::Nothing,
+                    Body::Put { .. } => Cost::Packet,
+                    _ => Cost::Message,
+                });
+            }
+        });
+        for (cost, server) in &mut ranked {
+            if context.is_down(*server) {
+                *cost = Cost::Down;
+            } else if !session.confirmations().is_confirming(*server, *log) {
+                *cost = Cost::Packet;
             }
         }
 
-        usual.set((usual.get() * 7 + (context.now() - began).min(MAX_PATIENCE)) / 8);
-        members
-            .borrow_mut()
-            .sort_by_key(|server| !confirmed.contains(server));
+        ranked.sort_by_key(|&(cost, _)| cost);
+        let expected = ranked.partition_point(|&(cost, _)| cost == Cost::Nothing);
+        (ranked.into_iter().map(|(_, it)| it).collect(), expected)
     }
 
-    fn ask(&self, round: &mut Round, servers: &[ServerId]) {
-        for &server in servers {
+    fn ask(&self, round: &mut Round, servers: impl Iterator<Item = ServerId>) {
+        for server in servers {
             round.send(server, Body::Confirm { log: self.0.log }, Bytes::new());
         }
     }
 }
 
-/// The next member that says yes, or `None` if one refuses or patience runs out first.
-async fn next_yes(round: &mut Round, patience: Option<&mut Sleep>) -> Option<ServerId> {
-    let answer = async {
-        let answer = round.next().await;
-        (answer.result == Ok(Reply::Done)).then_some(answer.server)
-    };
-    match patience {
-        Some(patience) => first(answer, patience.map(|()| None)).await,
-        None => answer.await,
-    }
+/// What it takes to hear from a member in this turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cost {
+    Nothing,
+    Message,
+    Packet,
+    Down,
+}
+
+/// Ends when a member answers anything but yes.
+async fn next_no(round: &mut Round) {
+    while round.next().await.result == Ok(Reply::Done) {}
+    round.reject();
 }

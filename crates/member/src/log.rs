@@ -232,6 +232,12 @@ impl Log {
         Ok(Answer::Now(Reply::Done))
     }
 
+    /// The log, if [`Self::confirm`] would say yes to this caller. It accuses nobody.
+    pub fn open_for(&self, host: &Host, call: &Call) -> Option<LogId> {
+        let confirms = || self.confirm(host, call, self.id).is_ok() || mutant!(every_get_confirms);
+        (call.volume.is_used_by(&call.caller) && confirms()).then_some(self.id)
+    }
+
     /// Tells a reader that the commit of this record has all that the member knows of. A member that does not speak
     /// for the log may have forgotten an entry or a proposal. A yes need not wait for the disk, since all that the
     /// member has acknowledged is in its memory.

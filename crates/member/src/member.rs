@@ -21,7 +21,7 @@ use crate::catalogs::{self, Catalogs};
 use crate::host::Host;
 use crate::inherited::Inheritance;
 use crate::log::Log;
-use crate::pieces::{self, Pieces, Put};
+use crate::pieces::{Get, Pieces, Put};
 use crate::place::{Duty, Place};
 use crate::reconcile::Reconciler;
 use crate::responses::{Answer, ReplyTo, Responses, Ticket};
@@ -363,33 +363,20 @@ impl State {
                 };
                 self.put(call, put)
             }
-            Body::Get {
-                segment,
-                part,
-                rows,
-            } => {
+            Body::Get { segment, part, .. } | Body::GetPart { segment, part } => {
                 self.require_reader(&call, segment.group, segment.mark, has_shown)?;
-                let inheritance = self.inheritance_of(&call, segment)?;
-                pieces::get(
-                    host,
-                    call,
-                    inheritance,
-                    request.priority,
-                    (segment, part),
-                    Some(rows),
-                )
-            }
-            Body::GetPart { segment, part } => {
-                self.require_reader(&call, segment.group, segment.mark, has_shown)?;
-                let inheritance = self.inheritance_of(&call, segment)?;
-                pieces::get(
-                    host,
-                    call,
-                    inheritance,
-                    request.priority,
-                    (segment, part),
-                    None,
-                )
+                let get = Get {
+                    segment,
+                    part,
+                    rows: match request.body {
+                        Body::Get { rows, .. } => Some(rows),
+                        _ => None,
+                    },
+                    priority: request.priority,
+                    inheritance: self.inheritance_of(&call, segment)?,
+                    open_log: self.with_log(id, |log| log.open_for(host, &call)),
+                };
+                get.serve(host, call)
             }
             Body::GetNode { group, node } => {
                 self.require_reader(&call, group, Mark::default(), has_shown)?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use stonework_map::{Epoch, Misbehaviour, Parts, Rows, SegmentId, Shape, Statement, Volume};
+use stonework_map::{Epoch, LogId, Misbehaviour, Parts, Rows, SegmentId, Shape, Statement, Volume};
 use stonework_mutant::mutant;
 use stonework_seal::{Column, prove};
 use stonework_wire::{Priority, Refusal, Reply};
@@ -232,34 +232,40 @@ impl Pieces {
     }
 }
 
-/// Serves some rows of a part with their proof, or the whole part with its stored proof. Whatever piece
-/// the member has is served, since the reader checks it against the catalog.
-pub fn get(
-    host: &Host,
-    call: Call,
-    inheritance: Option<Inheritance>,
-    priority: Priority,
-    (segment, part): (SegmentId, u8),
-    rows: Option<Rows>,
-) -> Result<Answer, Refusal> {
-    call.require_well_formed(
-        usize::from(part) < Parts::MAX && rows.is_none_or(|rows| !rows.is_empty()),
-    )?;
-    let read = match priority {
-        Priority::Guest => host.storage.read_part(segment, part, rows),
-        Priority::Background => host.storage.read_part_in_background(segment, part, rows),
-    };
-    Ok(Answer::after(async move {
-        if let Some(inheritance) = inheritance {
-            inheritance.require_part(segment, part).await?;
-        }
-        let leaves = read.await.ok().and_then(|image| {
-            let proof = match rows {
-                Some(rows) => prove(&image.proof, rows)?,
-                None => image.proof,
-            };
-            Some((Reply::Leaves { proof }, image.leaves))
-        });
-        leaves.ok_or_else(|| call.superseded_or(Refusal::Missing))
-    }))
+/// What a `Get` or a `GetPart` asks for, and what the member knew when it arrived.
+pub struct Get {
+    pub segment: SegmentId,
+    pub part: u8,
+    pub rows: Option<Rows>,
+    pub priority: Priority,
+    pub inheritance: Option<Inheritance>,
+    pub open_log: Option<LogId>,
+}
+
+impl Get {
+    /// Serves some rows of a part with their proof, or the whole part with its stored proof. Whatever piece
+    /// the member has is served, since the reader checks it against the catalog.
+    pub fn serve(self, host: &Host, call: Call) -> Result<Answer, Refusal> {
+        let (segment, part, rows, open_log) = (self.segment, self.part, self.rows, self.open_log);
+        call.require_well_formed(
+            usize::from(part) < Parts::MAX && rows.is_none_or(|rows| !rows.is_empty()),
+        )?;
+        let read = match self.priority {
+            Priority::Guest => host.storage.read_part(segment, part, rows),
+            Priority::Background => host.storage.read_part_in_background(segment, part, rows),
+        };
+        Ok(Answer::after(async move {
+            if let Some(inheritance) = self.inheritance {
+                inheritance.require_part(segment, part).await?;
+            }
+            let leaves = read.await.ok().and_then(|image| {
+                let proof = match rows {
+                    Some(rows) => prove(&image.proof, rows)?,
+                    None => image.proof,
+                };
+                Some((Reply::Leaves { proof, open_log }, image.leaves))
+            });
+            leaves.ok_or_else(|| call.superseded_or(Refusal::Missing))
+        }))
+    }
 }

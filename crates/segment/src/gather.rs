@@ -392,7 +392,7 @@ impl<'a> Gather<'a> {
             Err(refusal) => self
                 .refused
                 .push((answer.index, refusal == Refusal::Missing)),
-            Ok(Reply::Leaves { proof }) => {
+            Ok(Reply::Leaves { proof, .. }) => {
                 request.state = State::Ended;
                 self.rounds = self.rounds.max(request.rounds);
                 return Some(Served {

@@ -16,7 +16,7 @@ use stonework_map::ServerId;
 use stonework_wire::{Body, Priority, Refusal, Reply, Request, Response};
 
 use crate::replies::Replies;
-use crate::{Answer, Session, Time};
+use crate::{Answer, SendMark, Session, Time};
 
 /// Links are reliable until they break, so a request is lost only with its link or a full queue.
 const FIRST_RESEND: Duration = Duration::from_secs(1);
@@ -144,6 +144,7 @@ fn doubled(first: Duration, times: u32, longest: Duration) -> Duration {
 
 pub(crate) struct Calls {
     last_id: u64,
+    highest_sent: u64,
     /// Boxed, since the map moves its values about with every change.
     waiting: BTreeMap<u64, Box<Call>>,
     unsent: VecDeque<(ServerId, Request)>,
@@ -160,6 +161,7 @@ impl Calls {
     pub fn new(last_id: u64) -> Self {
         Self {
             last_id,
+            highest_sent: last_id,
             waiting: BTreeMap::new(),
             unsent: VecDeque::new(),
             replies: BTreeMap::new(),
@@ -257,6 +259,9 @@ impl Calls {
         else {
             return;
         };
+        if let Ok(reply) = &response.result {
+            (call.inbox.session.confirmations()).note(server, (response.id, &call.body), reply);
+        }
         let Err(refusal) = response.result else {
             let call = self.waiting.remove(&response.id).expect("it waits");
             let answer = call.answer(response.result, response.payload);
@@ -340,7 +345,18 @@ impl Calls {
     }
 
     pub fn poll_request(&mut self) -> Option<(ServerId, Request)> {
-        self.unsent.pop_front()
+        let (server, request) = self.unsent.pop_front()?;
+        self.highest_sent = self.highest_sent.max(request.id);
+        Some((server, request))
+    }
+
+    pub fn send_mark(&self) -> SendMark {
+        SendMark(self.highest_sent)
+    }
+
+    /// The requests that will be sent for the first time at the end of this turn.
+    pub fn new_requests(&self) -> impl Iterator<Item = &(ServerId, Request)> {
+        (self.unsent.iter()).filter(|(_, request)| request.id > self.highest_sent)
     }
 
     pub fn next_due(&self) -> Option<Time> {

@@ -18,7 +18,7 @@ use stonework_map::{
 use crate::calls::Calls;
 use crate::endpoints::Endpoints;
 use crate::timers::Timers;
-use crate::{Job, PetitionId, Signal, Sleep, Task, Time, first};
+use crate::{Job, PetitionId, SendMark, Signal, Sleep, Task, Time, first};
 
 /// Further accusations are dropped until the driver's owner has taken these.
 const MAX_ACCUSATIONS: usize = 256;
@@ -151,6 +151,16 @@ impl Context {
     /// How long the server's oldest unanswered read of a part has waited, among those of this priority.
     pub fn longest_read(&self, server: ServerId, priority: stonework_wire::Priority) -> Duration {
         (self.0.calls.borrow_mut()).longest_read(server, priority, self.now())
+    }
+
+    /// Marks this moment among the requests.
+    pub fn send_mark(&self) -> SendMark {
+        self.0.calls.borrow().send_mark()
+    }
+
+    /// Shows each request that will be sent for the first time at the end of this turn.
+    pub fn preview_requests(&self, mut look: impl FnMut(ServerId, &stonework_wire::Request)) {
+        (self.0.calls.borrow().new_requests()).for_each(|(server, it)| look(*server, it));
     }
 
     /// Reports a server's misbehaviour to the admin.

@@ -10,6 +10,7 @@
 //! to its servers. Dropping a [`Task`] or a `Round` cancels it.
 
 mod calls;
+mod confirmations;
 mod context;
 mod driver;
 mod endpoints;
@@ -22,6 +23,7 @@ mod token_bucket;
 mod window;
 
 pub use async_executor::Task;
+pub use confirmations::{Confirmations, SendMark};
 pub use context::Context;
 pub use driver::{Driver, Job, PetitionId};
 pub use round::{Answer, Round};

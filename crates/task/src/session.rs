@@ -10,7 +10,7 @@ use stonework_map::{
 };
 use stonework_wire::{Priority, Shown};
 
-use crate::{Context, Round, Signal};
+use crate::{Confirmations, Context, Round, Signal};
 
 struct State {
     context: Context,
@@ -26,6 +26,7 @@ struct State {
     is_revoked: Cell<bool>,
     has_progressed: Cell<bool>,
     changed: Signal,
+    confirmations: Confirmations,
 }
 
 /// The newest credentials for a volume, and the way to its servers and its manager. Cheap to clone.
@@ -49,6 +50,7 @@ impl Session {
             is_revoked: Cell::new(false),
             has_progressed: Cell::new(false),
             changed: Signal::default(),
+            confirmations: Confirmations::default(),
         }))
     }
 
@@ -107,6 +109,11 @@ impl Session {
     /// Is notified whenever the credentials or the newest record may have changed.
     pub fn changed(&self) -> &Signal {
         &self.0.changed
+    }
+
+    /// What the answers to this session's requests have said of its log.
+    pub fn confirmations(&self) -> &Confirmations {
+        &self.0.confirmations
     }
 
     /// Takes whatever is newer in credentials from the manager, which may have been overtaken on their way.

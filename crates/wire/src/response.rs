@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stonework_map::{CatalogRoot, Digest, Pinned, Proposal, SeatSignature, Signed, Volume};
+use stonework_map::{CatalogRoot, Digest, LogId, Pinned, Proposal, SeatSignature, Signed, Volume};
 use stonework_seal::EntrySeal;
 
 use crate::{BadMessage, EntryHeader, EntryName, Highest, Replica, Tag, frame};
@@ -39,8 +39,12 @@ pub enum Reply {
         descriptor: Digest,
         signature: SeatSignature,
     },
-    /// The payload has the leaves, from the lowest row on.
-    Leaves { proof: Bytes },
+    /// The payload has the leaves, from the lowest row on. `open_log` is the log of which the member would have
+    /// answered a `Confirm` with `Done`, when the request arrived.
+    Leaves {
+        proof: Bytes,
+        open_log: Option<LogId>,
+    },
     /// The payload is the node.
     Node,
     /// The member has stored the changed catalog.

@@ -218,6 +218,7 @@ impl Knowledge<'_> {
                 })
             }
             (_, Body::Get { .. } | Body::GetPart { .. }) => Ok(Reply::Leaves {
+                open_log: None,
                 proof: Bytes::from_static(&[7; 200]),
             }),
             _ => Ok(Reply::Done),

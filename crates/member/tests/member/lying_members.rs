@@ -39,7 +39,7 @@ fn a_member_that_serves_false_leaves_under_a_false_label_is_named() {
 
     let liar = holder_of_first_block(line);
     rig.servers[liar].lie = Some(|response| {
-        if let Ok(Reply::Leaves { proof }) = &mut response.result {
+        if let Ok(Reply::Leaves { proof, .. }) = &mut response.result {
             let mut relabelled = proof.to_vec();
             relabelled[2] ^= 1;
             *proof = relabelled.into();
@@ -121,7 +121,13 @@ thread_local! {
 fn serve_the_twin(response: &mut Response) {
     let image = TWIN.with_borrow(Clone::clone).unwrap();
     let proof = prove(&image.proof, Rows(1)).unwrap();
-    (response.result, response.payload) = (Ok(Reply::Leaves { proof }), image.leaves);
+    (response.result, response.payload) = (
+        Ok(Reply::Leaves {
+            proof,
+            open_log: None,
+        }),
+        image.leaves,
+    );
 }
 
 /// The writer lies too. It keeps the first liar's false receipt until that server counts as correct again.

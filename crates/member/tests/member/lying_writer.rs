@@ -238,7 +238,7 @@ fn two_descriptors_of_one_segment_do_not_both_get_a_certificate() {
 
 /// Serves twins for leaves, and a false substitute for a part.
 fn serve_twins(response: &mut Response) {
-    let Ok(Reply::Leaves { proof }) = &mut response.result else {
+    let Ok(Reply::Leaves { proof, .. }) = &mut response.result else {
         return;
     };
     let image = PartImage {

@@ -381,6 +381,7 @@ impl Server {
         }
         Ok((
             Reply::Leaves {
+                open_log: None,
                 proof: proof.into(),
             },
             leaves.into(),
