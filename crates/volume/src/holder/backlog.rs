@@ -18,6 +18,7 @@ use crate::Progress;
 use crate::request::zeros;
 use crate::writing::edges::{Edge, Edges};
 use crate::writing::extents::{Extent, Extents, Place};
+use crate::writing::gathering::MIN_WRITE_BLOCKS;
 use crate::writing::ticket::Ticket;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -405,6 +406,16 @@ impl Backlog {
         are_disjoint.then_some(Next::Write {
             blocks: parts * self.part_blocks,
             runs: runs.len() as u64,
+        })
+    }
+
+    /// The blocks in the queue, if all its changes are writes that may wait to be [gathered](Self::gather), and
+    /// one segment could take them.
+    pub fn patient_blocks(&self) -> Option<u64> {
+        self.queue.iter().try_fold(0, |sum, Waiting { piece, .. }| {
+            let blocks = piece.data_blocks().filter(|_| piece.edge().is_none())?;
+            let is_patient = (MIN_WRITE_BLOCKS..self.direct_blocks).contains(&blocks);
+            Some(sum + blocks).filter(|&sum| is_patient && sum <= MAX_SEGMENT_BLOCKS as u64)
         })
     }
 

@@ -15,6 +15,7 @@ use crate::holder::backlog::{Backlog, Next};
 use crate::holder::budget::{Account, Holding};
 use crate::holder::shared::Shared;
 use crate::space::{Effort, Space};
+use crate::writing::gathering::Gathering;
 use crate::writing::writer::{Load, Writer};
 
 /// A volume keeps at most this many full buffers in memory, so that slow packs slow the guest.
@@ -54,6 +55,7 @@ pub struct Throttle {
     /// Whether only a commit can free the log or the memory that is short.
     needs_commit: bool,
     last_write: Time,
+    gathering: Gathering,
 }
 
 impl Throttle {
@@ -65,6 +67,7 @@ impl Throttle {
             counted_at: Time::ZERO,
             needs_commit: false,
             last_write: Time::ZERO,
+            gathering: Gathering::default(),
         }
     }
 
@@ -76,6 +79,7 @@ impl Throttle {
 
         let (shortage, paced_until) = self.admit(&mut shared.backlog.borrow_mut(), writer, space);
         self.count_wait(shortage);
+        shortage.inspect(|_| self.gathering.note_throttling(now));
         space.keep_up_with(&writer.load());
         if space.take_exhaustion(&writer.load()) && shortage == Some(Shortage::Space) {
             shared.backlog.borrow_mut().refuse_all();
@@ -111,6 +115,7 @@ impl Throttle {
                 self.pack(writer);
             }
 
+            (self.gathering).note_load(now, backlog.patient_blocks(), load.gatherable_blocks);
             let unpacked = writer.buffer().unpacked();
             // Gathered writes never wait for room, since the log can take them a block at a time.
             let fits = |&next: &Next| self.shortage_for(next, writer, space).is_none();
@@ -132,6 +137,9 @@ impl Throttle {
                     Some(less) => next = less,
                     None => return (Some(shortage), None),
                 }
+            }
+            if let Some(due) = self.gathering.wait_until(now, space.part_blocks()) {
+                return (None, Some(due));
             }
             self.begin(next, backlog, writer, space);
         }

@@ -4,6 +4,7 @@ pub mod buffer;
 pub mod edges;
 pub mod entry;
 pub mod extents;
+pub mod gathering;
 pub mod pack;
 pub mod ticket;
 pub mod writer;

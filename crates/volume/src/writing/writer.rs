@@ -53,6 +53,8 @@ pub struct Load {
     pub packing_parts: u64,
     /// The data entries and trims that are not acknowledged.
     pub small_entries: usize,
+    /// The blocks of the writes that are not acknowledged, and were too small for a part of their own.
+    pub gatherable_blocks: u64,
     /// What lies above the commit in flight, and what that commit covers.
     pub active: Tally,
     pub frozen: Tally,
@@ -106,6 +108,8 @@ struct Change {
     body: Option<Body>,
     /// A pack's share of [`Load::packing_blocks`] and [`Load::packing_parts`].
     packing: (u64, u64),
+    /// Its share of [`Load::gatherable_blocks`].
+    gatherable_blocks: u64,
     tickets: Vec<Ticket>,
     step: Option<AbortHandle>,
 }
@@ -118,6 +122,7 @@ impl Change {
             extents: Vec::new(),
             body: None,
             packing: (0, 0),
+            gatherable_blocks: 0,
             tickets: Vec::new(),
             step: None,
         }
@@ -254,10 +259,14 @@ impl Writer {
         }
 
         let tickets = batch.tickets;
+        let is_gatherable = kind == Kind::Data || kind == Kind::Write && tickets.len() > 1;
+        let gatherable_blocks = if is_gatherable { blocks } else { 0 };
+        self.load.gatherable_blocks += gatherable_blocks;
         self.changes.insert(
             number,
             Change {
                 extents,
+                gatherable_blocks,
                 tickets,
                 ..change
             },
@@ -407,6 +416,7 @@ impl Writer {
         let change = self.changes.remove(&number).expect("it has begun");
         self.book.acknowledge(number);
         self.load.small_entries -= usize::from(matches!(change.kind, Kind::Data | Kind::Trim));
+        self.load.gatherable_blocks -= change.gatherable_blocks;
         self.load.packing_blocks -= change.packing.0;
         self.load.packing_parts -= change.packing.1;
         change.step.inspect(AbortHandle::abort);

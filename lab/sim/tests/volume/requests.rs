@@ -11,7 +11,7 @@ use crate::guest::{BLOCK, Guest, MOMENT};
 const MIB: u64 = 1 << 20;
 
 /// A volume with the sizes and times that ship.
-fn full_size(size_bytes: u64) -> Setup {
+pub fn full_size(size_bytes: u64) -> Setup {
     Setup {
         blocks: size_bytes / BLOCK,
         tuning: Tuning::default(),
