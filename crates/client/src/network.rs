@@ -80,6 +80,7 @@ impl NetworkBuilder {
 
     /// Binds the network to this thread.
     pub fn build(self) -> Network {
+        let images = self.uplink.images().for_thread(self.waker.clone());
         let (uplink, waker) = (self.uplink.clone(), self.waker);
         let driver = Driver::with_offload(uplink.manager_key(), rand::random(), move |job| {
             let waker = waker.clone();
@@ -87,7 +88,7 @@ impl NetworkBuilder {
         });
         Network {
             volumes: FxHashMap::default(),
-            resources: Resources::new(driver.context(), self.memory_bytes),
+            resources: Resources::new(driver.context(), self.memory_bytes).with_images(images),
             driver,
             links: self.links,
             reporter: self.uplink.reporter(),

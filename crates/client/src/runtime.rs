@@ -33,6 +33,8 @@ use crate::wait_reporter::WaitReporter;
 
 /// What one node's volumes may take for their caches and their unpacked writes.
 const NODE_MEMORY_BYTES: usize = 256 << 20;
+/// What a node keeps of the blocks that its clones inherit.
+const NODE_IMAGE_BYTES: usize = 32 << 20;
 
 /// How often to look for requests that hang.
 const INSPECT_INTERVAL: Duration = Duration::from_millis(500);
@@ -146,6 +148,7 @@ impl Runtime {
         let node = self.0.last_node.fetch_add(1, Ordering::Relaxed);
         let runtime = Arc::downgrade(&self.0);
         let waker = Waker::from(Arc::new(NodeWaker { runtime, node }));
+        uplink.images().set_limit(NODE_IMAGE_BYTES);
         let builder = NetworkBuilder::new(&self.0.registry, &uplink, waker, NODE_MEMORY_BYTES)?;
         let mailbox = builder.mailbox();
         self.send_command(

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use stonework_control::ManagerClient;
 use stonework_map::{NodeKey, PublicKey};
 use stonework_task::Job;
+use stonework_volume::ImageCache;
 
 use crate::mutex::lock;
 use crate::pool::Pool;
@@ -71,6 +72,7 @@ struct Shared {
     /// Only ever cloned, to make a link.
     manager: ManagerClient,
     idle: Mutex<Vec<ManagerClient>>,
+    images: ImageCache,
 }
 
 impl Uplink {
@@ -81,7 +83,13 @@ impl Uplink {
             key,
             manager,
             idle: Mutex::default(),
+            images: ImageCache::default(),
         }))
+    }
+
+    /// The blocks that the node's clones share, on whichever threads. It keeps none until it is given memory.
+    pub fn images(&self) -> &ImageCache {
+        &self.0.images
     }
 
     pub(crate) fn key(&self) -> &NodeKey {

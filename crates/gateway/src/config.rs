@@ -270,7 +270,7 @@ impl Config {
     }
 
     /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
-    /// sixteenth, and the volumes and the shared budget get half of the rest each.
+    /// sixteenth, and the volumes get half of the rest. The shared budget and the images have the other half.
     fn spare_bytes(&self) -> u64 {
         self.memory_bytes.saturating_sub(self.min_memory_bytes())
     }
@@ -292,7 +292,12 @@ impl Config {
 
     /// The [shared budget](crate::budget) for requests and replies.
     pub(crate) fn request_bytes(&self) -> u64 {
-        MIN_REQUEST_BYTES + self.rest_bytes() / 2 / REQUEST_OVERHEAD_FACTOR
+        MIN_REQUEST_BYTES + (self.rest_bytes() / 2 - self.image_bytes()) / REQUEST_OVERHEAD_FACTOR
+    }
+
+    /// What all workers together keep of the blocks that clones inherit.
+    pub(crate) fn image_bytes(&self) -> u64 {
+        u64::from(self.has_ample_memory()) * self.rest_bytes() / 4
     }
 
     pub(crate) fn state_dir(&self) -> PathBuf {

@@ -89,6 +89,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         false => Helpers::start_frugal()?,
     };
     let uplink = Uplink::new(&helpers, key.clone(), manager.clone());
+    uplink.images().set_limit(config.image_bytes() as usize);
     let pool = WorkerPool::start(&config, &uplink, &context)?;
     let token = config.metrics_token()?;
     let serve_metrics = |address| {

@@ -4,6 +4,7 @@
 //! old disks can make a read slow or leave it without an answer, but cannot make it wrong.
 
 mod gather;
+mod images;
 mod peers;
 mod put;
 mod read;
@@ -21,6 +22,7 @@ use stonework_task::{Lane, Session, Unavailable, Window};
 use stonework_wire::Priority;
 
 use gather::Reader;
+pub use images::ImageCache;
 use peers::Class;
 pub use peers::Peers;
 pub use read::Blocks;
@@ -48,6 +50,7 @@ pub struct Segments {
     space: Rc<Space>,
     answers: Option<Window>,
     lanes: Rc<RefCell<BTreeMap<GroupId, Rc<Lane>>>>,
+    images: Option<ImageCache>,
 }
 
 impl Segments {
@@ -59,6 +62,7 @@ impl Segments {
             space: Rc::new(Space::new(session)),
             answers: None,
             lanes: Rc::default(),
+            images: None,
         }
     }
 
@@ -66,6 +70,12 @@ impl Segments {
     pub fn within(self, answers: &Window) -> Self {
         let answers = Some(answers.clone());
         Self { answers, ..self }
+    }
+
+    /// Has the guest's reads of inherited blocks go through this cache. They may then ask no server, so their
+    /// caller must have another way to find out that it has lost its right to read.
+    pub fn sharing(self, images: Option<ImageCache>) -> Self {
+        Self { images, ..self }
     }
 
     /// The session.
@@ -154,6 +164,31 @@ impl Segments {
     /// It fails only when so many servers have refused, lied or gone down that a row cannot be decoded,
     /// or have been silent for some seconds while others were not.
     pub async fn read(
+        &self,
+        line: &Line,
+        blocks: &[u16],
+        priority: Priority,
+    ) -> Result<Blocks, Unavailable> {
+        let fetch = async |blocks: &[u16]| self.fetch(line, blocks, priority).await;
+        match &self.images {
+            Some(images) if priority == Priority::Guest && self.inherits(line, blocks) => {
+                Box::pin(images.read(self.session.context(), (line, blocks), fetch)).await
+            }
+            _ => fetch(blocks).await,
+        }
+    }
+
+    /// Whether these blocks are an ancestor's, and live in its line.
+    fn inherits(&self, line: &Line, blocks: &[u16]) -> bool {
+        let is_live = |&block: &u16| {
+            (line.shape.locate(block.into())).is_some_and(|leaf| line.live.contains(leaf.part))
+        };
+        let credentials = self.session.credentials();
+        let ancestor = credentials.volume.ancestor_at(line.segment.mark);
+        ancestor.is_some_and(|it| it.volume == line.segment.volume) && blocks.iter().all(is_live)
+    }
+
+    async fn fetch(
         &self,
         line: &Line,
         blocks: &[u16],

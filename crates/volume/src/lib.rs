@@ -44,5 +44,6 @@ pub use space::garbage::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,
 };
 pub use stonework_index::{Difference, rewrite_parts};
+pub use stonework_segment::ImageCache;
 pub use tuning::Tuning;
 pub use writing::entry::{Body, History, Payload, Placed};

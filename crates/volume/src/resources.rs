@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use stonework_catalog::NodeCache;
 use stonework_index::PageCache;
-use stonework_segment::Peers;
+use stonework_segment::{ImageCache, Peers};
 use stonework_task::{Context, Window};
 
 use crate::holder::budget::Budget;
@@ -22,6 +22,7 @@ pub struct Resources {
     pub(crate) nodes: NodeCache,
     pub(crate) answers: Window,
     pub(crate) budget: Rc<Budget>,
+    pub(crate) images: Option<ImageCache>,
 }
 
 impl Resources {
@@ -36,6 +37,13 @@ impl Resources {
             nodes: NodeCache::new(sixteenth),
             answers: Window::new((memory_bytes / 2).clamp(MIN_ANSWER_BYTES, MAX_ANSWER_BYTES)),
             budget: Budget::new(8 * sixteenth),
+            images: None,
         }
+    }
+
+    /// Has the clones share what they inherit, through a cache that other threads may use too.
+    pub fn with_images(self, images: ImageCache) -> Self {
+        let images = Some(images);
+        Self { images, ..self }
     }
 }

@@ -69,7 +69,7 @@ fn seat(index: usize, server: &Server, since: Epoch) -> Seat {
     Seat { endpoint, since }
 }
 
-fn credentials(volume: &Volume, groups: &[Group]) -> Credentials {
+pub fn credentials(volume: &Volume, groups: &[Group]) -> Credentials {
     let sign = |group: &Group| Signed::new(group.clone(), &manager());
     let signed = SignedCredentials {
         volume: Signed::new(volume.clone(), &manager()),

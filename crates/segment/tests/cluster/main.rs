@@ -2,5 +2,6 @@
 
 mod fake;
 mod hedges;
+mod images;
 mod puts;
 mod reads;

@@ -68,6 +68,29 @@ fn clones_outlive_their_parent_and_are_flattened_under_load_while_processes_die(
     eventually("the space is back", || used_bytes(&cluster) + SIZE < before);
 }
 
+/// With half of the servers dead, no row can be decoded, but a fence check still passes.
+#[test]
+fn clones_on_any_worker_read_what_one_of_them_has_fetched() {
+    let cluster = TestCluster::up("--servers 6 --size 16M");
+    let mut image = Region::filled(&mut cluster.disk(), 0..SIZE / 2);
+    run(&cluster, "snap create vol0@1");
+    let mut clones = ["a", "b", "c", "d", "e"].map(|name| {
+        run(
+            &cluster,
+            &format!("volume clone vol0@1 {name}; volume attach {name}"),
+        );
+        let mut clone = cluster.open_volume(name);
+        clone.read(0, 4096).unwrap();
+        clone
+    });
+
+    image.check(&mut clones[0]);
+    for server in ["server-0", "server-2", "server-4"] {
+        cluster.kill(server).unwrap();
+    }
+    clones.iter_mut().for_each(|clone| image.check(clone));
+}
+
 #[test]
 fn a_rollback_keeps_the_volumes_size_limits_and_snapshots() {
     let (cluster, mut first) = with_image();

@@ -32,8 +32,10 @@ pub struct Committer {
 impl Committer {
     /// For the generation of the session's record.
     pub fn new(manager: &Petitioner, resources: &Resources) -> Self {
-        let segments =
-            Segments::new(manager.session(), &resources.peers).within(&resources.answers);
+        // A snapshot's reader makes no fence check, and only the servers' refusals can tell it of its detach.
+        let images = (resources.images.clone()).filter(|_| manager.snapshot.is_none());
+        let segments = Segments::new(manager.session(), &resources.peers);
+        let segments = segments.within(&resources.answers).sharing(images);
         let catalogs = Catalogs::new(manager.session(), &resources.nodes);
         Self {
             manager: manager.clone(),
