@@ -449,6 +449,7 @@ impl Survey {
 /// So the cost falls with the root of the age. But a cramped volume must gain from a few copies, so parts
 /// that are over seven eighths full come last, whatever their age.
 fn cost(live_blocks: u64, part_blocks: u64, age: usize) -> u32 {
+    if ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::probe::knob("AGE", 1)); *K }) == 0 { return live_blocks as u32; }
     let garbage = part_blocks - live_blocks;
     if 8 * garbage < part_blocks {
         return u32::MAX - garbage as u32;

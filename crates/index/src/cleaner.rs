@@ -302,6 +302,7 @@ impl Cleaner<'_> {
         // A census that takes many commits must begin while there is still something to copy.
         let is_running_low = self.census_steps() > self.limits.steps
             && census.data_victims.len() <= census.chosen_victims / 2;
+        let is_due = is_due && self.churn_blocks > cost.saturating_mul(({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::probe::knob("CK", 1)); *K }));
         is_due || !has_enough || is_running_low
     }
 
@@ -326,6 +327,7 @@ impl Cleaner<'_> {
         ahead: Option<&Ahead>,
         cleaned: &mut Cleaned,
     ) {
+let _span = crate::probe::span(self.volume.id.0 as u64, "census");
         // A volume that needs space must get there even if others keep evicting its census.
         let was_evicted = progress.bookmark.is_surveying && census.survey.is_none();
         // A close has only one commit, after which the sharers' new blocks are refused if it has gained nothing.
@@ -368,7 +370,7 @@ impl Cleaner<'_> {
             moving: ahead.map(|it| &it.victims),
             // Twice as many victims as are needed leave a choice of neighbours.
             parts: (self.cleaning.wanted_parts).saturating_mul(2 * u64::from(may_copy)),
-            blocks: self.census_cost().saturating_mul(2),
+            blocks: self.census_cost().saturating_mul(({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::probe::knob("CG", 2)); *K })),
             memory_bytes: self.limits.victim_bytes,
             pinned_through: self.pinned_through(),
             unpinned_parts: self.volume.unpinned_parts(),

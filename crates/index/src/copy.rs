@@ -34,7 +34,7 @@ pub(crate) enum Haste {
 
 impl Haste {
     fn batches(self) -> usize {
-        if self == Self::Gentle { 1 } else { 2 }
+        if self == Self::Gentle { 1 } else { ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::probe::knob("BATCHES", 2)); *K }) as usize }
     }
 
     /// The segments that each batch reads at once.
@@ -94,9 +94,10 @@ pub(crate) async fn copy(
     haste: &Cell<Haste>,
     originals: &Originals,
 ) -> Copies {
+let _span = crate::probe::span(tree.volume().0 as u64, "copy");
     let part_blocks = tree.part_blocks();
     let batches = cut(&originals.extents, || {
-        BATCH_BLOCKS / part_blocks * part_blocks
+        ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::probe::knob("BATCH", 1024)); *K }).min(BATCH_BLOCKS) / part_blocks * part_blocks
     });
     let mut batches =
         batches.map(|batch| copy_batch(tree, mark, haste.get(), &originals.lines, batch));
@@ -138,9 +139,11 @@ async fn copy_batch(
     let reads = stream::iter(wanted).map(|(segment, blocks)| async move {
         (segment, read(tree, lines.get(&segment), blocks).await)
     });
+    let span = crate::probe::span(tree.volume().0 as u64, "reads");
     let read: BTreeMap<_, _> = reads.buffer_unordered(haste.reads()).collect().await;
 
     let mut copies = Copies::default();
+    drop(span); let _span = crate::probe::span(tree.volume().0 as u64, "puts");
     let unread = read.iter().filter(|(_, blocks)| blocks.is_none());
     copies.unread.extend(unread.map(|(segment, _)| segment));
     batch.retain(|extent| read[&source(extent).0].is_some());

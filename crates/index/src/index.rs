@@ -215,6 +215,7 @@ impl Index {
     /// commit is prepared at a time, and it is either committed or the generation ends. The call may
     /// then never end.
     pub async fn prepare(&self, mark: Mark, mut changes: Changes, cleaning: Cleaning) -> Prepared {
+let _span = crate::probe::span(self.tree().volume().0 as u64, "prepare");
         let (tree, volume) = (self.tree(), self.0.session.volume());
         assert!(mark > tree.view().mark && !tree.is_pinned());
         let ahead = self

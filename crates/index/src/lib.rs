@@ -154,3 +154,19 @@ pub struct Usage {
     /// The parts that the index takes at most, once its garbage has been cleaned.
     pub index_parts: u64,
 }
+
+#[allow(missing_docs, clippy::all)]
+pub mod probe {
+    use std::io::Write;
+    pub fn log(line: String) {
+        static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::OpenOptions::new().create(true).append(true).open(std::env::var("PROBE").ok()?).ok());
+        if let Some(mut file) = FILE.as_ref() {
+            let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64();
+            _ = file.write_all(format!("{now:.4} {line}\n").as_bytes());
+        }
+    }
+    pub struct Span(pub u64, pub &'static str, pub std::time::Instant);
+    pub fn span(volume: u64, name: &'static str) -> Span { Span(volume, name, std::time::Instant::now()) }
+    impl Drop for Span { fn drop(&mut self) { log(format!("{} span {} {}", self.0, self.1, self.2.elapsed().as_micros())) } }
+    pub fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+}

@@ -145,6 +145,7 @@ impl Ahead {
 
     /// The copies that the next commit can use, given the newest pin.
     pub async fn finish(self, pinned_through: Option<Mark>) -> Moved {
+let _span = crate::probe::span(self.victims.first().map_or(stonework_map::VolumeId(0), |it| it.0.volume).0 as u64, "join");
         let moved = self.task.await;
         // The copy of a pinned block takes space and frees none.
         if (self.victims.iter()).any(|(segment, _)| Some(segment.mark) <= pinned_through) {
@@ -156,6 +157,7 @@ impl Ahead {
 
 /// For each victim, the extents that still point into it and that the changes leave.
 async fn live_extents(tree: &Rc<Tree>, changes: &[Extent], victims: &[Victim]) -> Vec<Vec<Extent>> {
+let _span = crate::probe::span(tree.volume().0 as u64, "live");
     let mut runs = Vec::new();
     for (index, victim) in victims.iter().enumerate() {
         for run in victim.runs.iter() {

@@ -251,6 +251,7 @@ impl<'a> Writer<'a> {
 
     /// Stores a tree that has these extents, and none of the old pages at the ascending places `moving`.
     pub async fn write(mut self, extents: &[Extent], moving: &[Place]) -> Written {
+let _span = crate::probe::span(self.volume.id.0 as u64, "index");
         let (root, blocks) = (self.tree.root, self.volume.blocks());
         let (extents, stamped) =
             extents.split_at(extents.partition_point(|e| e.start < stamps::BASE));

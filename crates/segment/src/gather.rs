@@ -432,7 +432,8 @@ impl<'a> Gather<'a> {
         };
 
         let (age, is_background) = (now - oldest.sent, self.reader.class == Class::Background);
-        let overdue = match is_background {
+        static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OLDHEDGE").is_ok());
+        let overdue = match is_background && !*OLD {
             true => BACKGROUND_PATIENCES * patience,
             false => OVERDUE.max(OVERDUE_PATIENCES * patience),
         };

@@ -142,6 +142,7 @@ impl Committer {
         prepared: Prepared,
         before_petition: impl AsyncFn(&mut Commit),
     ) {
+let _span = stonework_index::probe::span(self.session().volume().id.0 as u64, "land");
         let (session, mark) = (self.session(), commit.mark);
         commit.root = prepared.root;
         commit.flattened_blocks = prepared.flattened_blocks;
@@ -153,7 +154,7 @@ impl Committer {
                 // The votes are taken anew after a refusal, since a voter may have been replaced.
                 let changes = prepared.catalogs.iter();
                 let votes = changes.map(|(change, proofs)| self.collect_votes(change, proofs));
-                commit.catalogs = join_all(votes).await;
+                let span = stonework_index::probe::span(session.volume().id.0 as u64, "votes"); commit.catalogs = join_all(votes).await; drop(span);
 
                 before_petition(&mut commit).await;
                 stonework_mutant::mutant!(names_late_barrier => commit.barrier = session.credentials().demands.barriers.demanded());

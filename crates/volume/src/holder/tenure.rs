@@ -362,6 +362,7 @@ impl Tenure {
     }
 
     async fn commit_once(&self, afterwards: Afterwards, effort: Effort) {
+let _span = stonework_index::probe::span(self.shared.session().volume().id.0 as u64, "commit");
         let (shared, committer) = (&self.shared, &self.committer);
         let _busy = shared.watchdog.begin();
 
@@ -425,6 +426,7 @@ impl Tenure {
         (self.space.borrow_mut()).end_commit(&self.writer.borrow().load(), usage);
         self.throttle.borrow_mut().forget_shortage();
         self.committed.set(number);
+        stonework_index::probe::log(format!("{} counters {:?} quota: {}, free: {}, logq: {}, {effort:?}", shared.session().volume().id.0, shared.counters(), crate::quota_parts(&shared.session().volume()), committer.segments.free_parts(), shared.session().volume().log.quota_bytes));
         self.decided.notify();
         shared.work.notify();
     }

@@ -297,7 +297,7 @@ impl Space {
         let taken = self.parts(self.quota.live_blocks(0)) + self.quota.parts_for_pins(0);
         let spare = (self.quota.parts())
             .saturating_sub(taken.saturating_add(self.quota.usage().index_parts));
-        let (appetite, most) = (self.appetite.blocks(), self.tuning.cleaning_blocks);
+        let (appetite, most) = (self.appetite.blocks() * ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("APP", 100)); *K }) / 100, self.tuning.cleaning_blocks);
         Shares::new(
             spare,
             self.parts(appetite.min(most)),
@@ -485,7 +485,7 @@ impl Space {
         let Division { cleaners, level } = shares.divide(shared);
         let cleaners = cleaners.min(room);
 
-        let has_two_lots = cleaners / 2 >= self.parts(self.tuning.min_lot_blocks)
+        let has_two_lots = cleaners / 2 >= ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("MINLOT", 32)); *K })
             && room / 2 >= self.cleaners_parts();
         let first = self
             .ahead_parts
@@ -514,7 +514,7 @@ impl Space {
         let share = shared.saturating_sub(first + second) * self.part_blocks;
         let blocks = share - self.pack_blocks().min(share / 2);
         let (now, expected) = (self.time(), self.time_per_part.mul_f64(first as f64));
-        let has_outrun = |since| now >= since + OUTRUN_PATIENCES * self.tuning.patience;
+        let has_outrun = |since| now >= since + (({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("OUTRUN", 2)); *K }) as u32).min(OUTRUN_PATIENCES * 1000) * self.tuning.patience;
         Plan {
             cleaning,
             share_blocks: Some(blocks.min(shares.guests * self.part_blocks)),

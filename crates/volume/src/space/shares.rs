@@ -28,14 +28,14 @@ impl Shares {
     /// Free room cannot hold garbage, so large cleanings copy more for what they gain, and small ones commit
     /// more often. The square root balances the two. A large volume's commits also rewrite many pages.
     pub fn new(spare: u64, appetite: u64, least: u64, most: u64) -> Self {
-        let thrifty = (COMMIT_COST_PARTS * spare).isqrt().max(spare / 32);
+        let thrifty = (COMMIT_COST_PARTS * spare).isqrt().max(spare / ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("THRIFT", 32)); *K }));
         let cleaners = thrifty
-            .max(appetite.min(spare / 8))
+            .max(appetite.min(spare * ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("CMAX", 12)); *K }) / 100))
             .min(most)
             .max(least + 2);
         Self {
             cleaners,
-            guests: (cleaners / 2).max(appetite.min(spare / 8)),
+            guests: (cleaners / 2).max(appetite.min(spare * ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::probe::knob("GMAX", 12)); *K }) / 100)),
             least,
         }
     }
