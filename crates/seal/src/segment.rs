@@ -19,6 +19,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use stonework_mutant::mutant;
 
 use crate::descriptor::{self, Descriptor};
 use crate::field::{self, SYMBOL_LEN};
@@ -156,6 +157,14 @@ impl Column {
         {
             return Err(Inconsistent::Malformed);
         }
+        // The lab's `intake` measures this mutant as the crash-only server.
+        mutant!(checks_no_column => return Ok(CheckedColumn {
+            descriptor: Digest([0; HASH_BYTES]),
+            parts: Vec::from_iter(parts(shape).map(|part| PartImage {
+                proof: Bytes::new(),
+                leaves: self.leaves.slice(bytes_of(shape.rows_of(part))),
+            })),
+        }));
 
         for (neighbour, list) in neighbours(shape, column).zip(evidence.lists.chunks(shape.rows()))
         {
