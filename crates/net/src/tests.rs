@@ -223,24 +223,23 @@ fn links_that_are_read_on_another_thread_deliver_every_frame_in_order_and_then_e
         sent.iter()
             .for_each(|frame| pair.caller.send(link, &[], frame.clone()).unwrap());
     }
-    let mut borrowers = Vec::new();
-    let mut inspected = Vec::new();
+    for &link in &accepted {
+        pair.server.allow_loans(link);
+    }
+    // The input piles up, as far as the sockets take it.
+    (0..64).for_each(|_| pair.caller.flush(Instant::now()));
+    let (mut borrowers, mut loans) = (Vec::new(), 0);
     let mut lend = |pair: &mut Pair| {
         // Each loan lasts a turn, in which the poll may report more input.
         for (link, borrower) in borrowers.drain(..) {
-            let (read_half, frames): (_, Vec<Bytes>) =
-                std::thread::JoinHandle::join(borrower).unwrap();
+            let read_half = std::thread::JoinHandle::join(borrower).unwrap();
             pair.server.give_back(link, read_half);
-            inspected.extend(frames);
+            loans += 1;
         }
-        accepted
-            .iter()
-            .for_each(|&link| pair.server.offer_loan(link));
         while let Some((link, mut read_half)) = pair.server.poll_loan() {
             let fill = move || {
-                let mut frames = Vec::new();
-                read_half.fill(&mut Scratch::default(), 8192, |frame| frames.push(frame));
-                (read_half, frames)
+                read_half.fill(&mut Scratch::default());
+                read_half
             };
             borrowers.push((link, std::thread::spawn(fill)));
         }
@@ -262,12 +261,7 @@ fn links_that_are_read_on_another_thread_deliver_every_frame_in_order_and_then_e
         );
         assert!(frames(&own.collect::<Vec<_>>()) == sent);
     }
-    assert!(
-        !inspected.is_empty()
-            && inspected
-                .iter()
-                .all(|frame| frame.len() >= 8192 && sent.contains(frame))
-    );
+    assert!(loans > 0);
 }
 
 #[test]

@@ -51,14 +51,16 @@ pub(crate) fn fingerprint_leaves(seed: &Hash, leaves: &[u8]) -> Fingerprints {
 
 /// The hash of each pair of a leaf's hash and its fingerprint.
 pub(crate) fn pairs(hashes: &[Hash], fingerprints: impl IntoIterator<Item = Symbol>) -> Known {
-    let mut inputs = ArrayVec::<_, MAX_PART_ROWS>::new();
-    for (hash, fingerprint) in hashes.iter().zip(fingerprints) {
-        let mut input = [0; 2 * HASH_BYTES];
-        input[..HASH_BYTES].copy_from_slice(hash);
-        input[HASH_BYTES..][..SYMBOL_LEN].copy_from_slice(&fingerprint.to_le_bytes());
-        inputs.push(input);
-    }
+    let inputs = ArrayVec::<_, MAX_PART_ROWS>::from_iter(hashes.iter().zip(fingerprints).map(pair));
     let mut pairs: Known = hashes.iter().copied().collect();
     Domain::Pair.hash_each(&inputs, &mut pairs);
     pairs
+}
+
+/// What is hashed for a leaf at the bottom of its tree.
+pub(crate) fn pair((hash, fingerprint): (&Hash, Symbol)) -> [u8; 2 * HASH_BYTES] {
+    let mut input = [0; 2 * HASH_BYTES];
+    input[..HASH_BYTES].copy_from_slice(hash);
+    input[HASH_BYTES..][..SYMBOL_LEN].copy_from_slice(&fingerprint.to_le_bytes());
+    input
 }

@@ -71,42 +71,65 @@ impl Domain {
         hasher.finalize().into()
     }
 
-    /// The hash of each input. An input of whole 64-byte blocks, 1 KiB at most, is one BLAKE3 chunk
-    /// that is also the root of its tree.
+    /// The hash of each input.
     pub fn hash_each<const BYTES: usize>(self, inputs: &[[u8; BYTES]], hashes: &mut [Hash]) {
+        assert_eq!(inputs.len(), hashes.len());
+        let mut output = [[0; HASH_BYTES]; LANES];
+        for (inputs, hashes) in inputs.chunks(LANES).zip(hashes.chunks_mut(LANES)) {
+            self.hash_lanes(inputs.iter().collect(), &mut output);
+            hashes.copy_from_slice(&output[..inputs.len()]);
+        }
+    }
+
+    /// The same, for inputs and hashes that do not lie end to end.
+    pub fn hash_scattered<'a, const BYTES: usize>(
+        self,
+        mut inputs: impl Iterator<Item = &'a [u8; BYTES]>,
+        mut hashes: impl Iterator<Item = &'a mut Hash>,
+    ) {
+        let mut output = [[0; HASH_BYTES]; LANES];
+        while let lanes = ArrayVec::from_iter(inputs.by_ref().take(LANES))
+            && let count @ 1.. = lanes.len()
+        {
+            self.hash_lanes(lanes, &mut output);
+            for &hash in &output[..count] {
+                *hashes.next().expect("each input has a hash") = hash;
+            }
+        }
+    }
+
+    /// An input of whole 64-byte blocks, 1 KiB at most, is one BLAKE3 chunk that is also the root of its tree.
+    fn hash_lanes<const BYTES: usize>(
+        self,
+        mut lanes: ArrayVec<&[u8; BYTES], LANES>,
+        output: &mut [Hash; LANES],
+    ) {
         const CHUNK_START: u8 = 1;
         const CHUNK_END: u8 = 2;
         const ROOT: u8 = 8;
         const KEYED_HASH: u8 = 16;
         const { assert!(BYTES.is_multiple_of(64) && 0 < BYTES && BYTES <= 1024) };
-        assert_eq!(inputs.len(), hashes.len());
 
         // A lone input is one chain of dependent steps, which take longer in vector registers.
-        let platform = match inputs.len() {
+        let platform = match lanes.len() {
             1 => Platform::portable(),
             _ => Platform::detect(),
         };
-        let key = blake3::platform::words_from_le_bytes_32(&self.key());
-        let mut output = [[0; HASH_BYTES]; LANES];
-        for (inputs, hashes) in inputs.chunks(LANES).zip(hashes.chunks_mut(LANES)) {
-            // BLAKE3 takes 7 inputs in passes of 4, 2 and 1. One pass of 8 with a lane wasted is
-            // quicker.
-            let mut lanes: ArrayVec<_, LANES> = inputs.iter().collect();
-            while !lanes.len().is_power_of_two() {
-                lanes.push(&inputs[0]);
-            }
-            platform.hash_many(
-                &lanes,
-                &key,
-                0,
-                IncrementCounter::No,
-                KEYED_HASH,
-                CHUNK_START,
-                CHUNK_END | ROOT,
-                output.as_flattened_mut(),
-            );
-            hashes.copy_from_slice(&output[..inputs.len()]);
+        // BLAKE3 takes 7 inputs in passes of 4, 2 and 1. One pass of 8 with a lane wasted is
+        // quicker.
+        while !lanes.len().is_power_of_two() {
+            lanes.push(lanes[0]);
         }
+        platform.hash_many(
+            &lanes,
+            &blake3::platform::words_from_le_bytes_32(&self.key()),
+            0,
+            IncrementCounter::No,
+            KEYED_HASH,
+            CHUNK_START,
+            CHUNK_END | ROOT,
+            output.as_flattened_mut(),
+        );
     }
 }
 

@@ -25,7 +25,7 @@ use crate::descriptor::{self, Descriptor};
 use crate::field::{self, SYMBOL_LEN};
 use crate::hash::{self, Domain, HASH_BYTES, Hash};
 use crate::proof::PartSeal;
-use crate::tree::Tree;
+use crate::tree::{Forest, Tree};
 use crate::{BLOCK_BYTES, Digest, Inconsistent, PartImage, Shape, erasure};
 
 /// A segment that is ready to send.
@@ -104,11 +104,8 @@ impl Draft {
         }
         let table = table.into_flattened();
 
-        let mut roots = Vec::with_capacity(shape.parts() * code.width());
-        for part in parts(shape) {
-            let tree = |(column, list): (u8, &Vec<_>)| row_tree(shape, part, column, list, &table);
-            roots.extend((0..).zip(&lists).map(|column| tree(column).root()));
-        }
+        let trees = RowTrees::new(shape, |column| &lists[usize::from(column)], &table);
+        let roots = trees.roots().collect();
         Self {
             shape,
             columns,
@@ -166,11 +163,6 @@ impl Column {
             })),
         }));
 
-        for (neighbour, list) in neighbours(shape, column).zip(evidence.lists.chunks(shape.rows()))
-        {
-            evidence.check_trees(neighbour, list)?;
-        }
-
         // Part by part, so that the fingerprints find the leaves in the cache.
         let seed = seed(name, shape, evidence.list_hashes);
         let mut list = vec![[0; HASH_BYTES]; shape.rows()];
@@ -187,13 +179,13 @@ impl Column {
         }
 
         let seals = part_seals(shape, seed, evidence.table, evidence.roots);
-        let image = |(part, (seal, tree)): (u8, (&PartSeal, &Tree))| PartImage {
-            proof: seal.proof(column, tree),
+        let image = |(part, seal): (u8, &PartSeal)| PartImage {
+            proof: seal.proof(column, &trees.tree(part, column)),
             leaves: self.leaves.slice(bytes_of(shape.rows_of(part))),
         };
         Ok(CheckedColumn {
             descriptor: seals[0].digest,
-            parts: (0..).zip(seals.iter().zip(&trees)).map(image).collect(),
+            parts: (0..).zip(&seals).map(image).collect(),
         })
     }
 }
@@ -221,19 +213,63 @@ impl<'a> Evidence<'a> {
         (bytes.len() == shape.rows() * code.data() * SYMBOL_LEN).then_some(evidence)
     }
 
-    /// Checks that a column's list is the one that went into the seed, and that the column's root in
-    /// each part is over that list and the code's fingerprints. Returns the tree of each part.
-    fn check_trees(&self, column: u8, list: &[Hash]) -> Result<Vec<Tree>, Inconsistent> {
-        if hash_list(column, list) != self.list_hashes[usize::from(column)] {
-            return Err(Inconsistent::Hash);
-        }
-        let check = |(part, roots): (u8, &[Hash])| {
-            let tree = row_tree(self.shape, part, column, list, self.table);
-            let is_sealed = tree.root() == roots[usize::from(column)];
-            is_sealed.then_some(tree).ok_or(Inconsistent::Hash)
+    /// Checks that each column's list is the one that went into the seed, and that its root in each part is over
+    /// that list and the code's fingerprints. The evidence lacks the list of the `own` column.
+    fn check_trees(&self, own: u8, own_list: &[Hash]) -> Result<RowTrees, Inconsistent> {
+        let (width, rows) = (self.shape.code().width() as u8, self.shape.rows());
+        let list_of = |column: u8| match (column + width - own) % width {
+            0 => own_list,
+            step => &self.lists[usize::from(step - 1) * rows..][..rows],
         };
-        let roots = self.roots.chunks(self.shape.code().width());
-        (0..).zip(roots).map(check).collect()
+        let list_hashes = (0..width).map(|column| hash_list(column, list_of(column)));
+        let trees = RowTrees::new(self.shape, list_of, self.table);
+        let is_sealed = list_hashes.eq(self.list_hashes.iter().copied())
+            && trees.roots().eq(self.roots.iter().copied());
+        is_sealed.then_some(trees).ok_or(Inconsistent::Hash)
+    }
+}
+
+/// The tree over the rows of every column of every part. They are numbered part after part.
+struct RowTrees {
+    width: usize,
+    of_whole_parts: Forest,
+    /// It has no trees unless the last part is short.
+    of_last_part: Forest,
+}
+
+impl RowTrees {
+    fn new<'a>(shape: Shape, list_of: impl Fn(u8) -> &'a [Hash], table: &[u8]) -> Self {
+        let width = shape.code().width();
+        let mut inputs = Vec::with_capacity(width * shape.rows());
+        for (part, column) in itertools::iproduct!(parts(shape), 0..width as u8) {
+            let rows = shape.rows_of(part);
+            let fingerprints = coded_fingerprints(shape, rows.clone(), column, table);
+            inputs.extend(list_of(column)[rows].iter().zip(fingerprints).map(descriptor::pair));
+        }
+        let mut pairs = vec![[0; HASH_BYTES]; inputs.len()];
+        Domain::Pair.hash_each(&inputs, &mut pairs);
+
+        let part_rows = shape.rows_in(0);
+        let last_rows = shape.rows() % part_rows;
+        let (whole, last) = pairs.split_at(pairs.len() - width * last_rows);
+        Self {
+            width,
+            of_whole_parts: Forest::new(Domain::RowNode, part_rows, whole),
+            of_last_part: Forest::new(Domain::RowNode, last_rows.max(1), last),
+        }
+    }
+
+    fn roots(&self) -> impl Iterator<Item = Hash> {
+        let whole = self.of_whole_parts.roots().iter();
+        whole.chain(self.of_last_part.roots()).copied()
+    }
+
+    fn tree(&self, part: u8, column: u8) -> Tree {
+        let index = usize::from(part) * self.width + usize::from(column);
+        match index.checked_sub(self.of_whole_parts.roots().len()) {
+            None => self.of_whole_parts.tree(index),
+            Some(index) => self.of_last_part.tree(index),
+        }
     }
 }
 
@@ -294,6 +330,8 @@ fn coded_fingerprints(
     table.map(move |row| erasure::coded_fingerprint(field::symbols(row), column.into()))
 }
 
+/// One of the [`RowTrees`] by itself.
+#[cfg(test)]
 pub(crate) fn row_tree(shape: Shape, part: u8, column: u8, list: &[Hash], table: &[u8]) -> Tree {
     let rows = shape.rows_of(part);
     let fingerprints = coded_fingerprints(shape, rows.clone(), column, table);
@@ -308,23 +346,17 @@ fn part_seals(shape: Shape, seed: Hash, table: &[u8], roots: &[Hash]) -> Vec<Par
         seed,
         table: Domain::Table.hash(&[table]),
     };
-    let trees = roots.chunks(shape.code().width());
-    let trees: Vec<_> = trees
-        .map(|roots| Tree::new(Domain::ColumnNode, roots))
-        .collect();
-    let top = Tree::new(
-        Domain::PartNode,
-        &Vec::from_iter(trees.iter().map(Tree::root)),
-    );
+    let trees = Forest::new(Domain::ColumnNode, shape.code().width(), roots);
+    let top = Tree::new(Domain::PartNode, trees.roots());
     let digest = descriptor.digest(shape, top.root());
 
-    let seal = |(part, columns)| PartSeal {
+    let seal = |part: u8| PartSeal {
         digest,
         descriptor,
-        columns,
+        columns: trees.tree(part.into()),
         path: top.path(part).collect(),
     };
-    (0..).zip(trees).map(seal).collect()
+    parts(shape).map(seal).collect()
 }
 
 /// The other columns, from the next one on.

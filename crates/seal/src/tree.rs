@@ -19,24 +19,8 @@ pub(crate) struct Tree {
 
 impl Tree {
     pub fn new(domain: Domain, bottom: &[Hash]) -> Self {
-        assert!((1..=64).contains(&bottom.len()));
-        let mut nodes = vec![[0; HASH_BYTES]; node_count(bottom.len())];
-        nodes[..bottom.len()].copy_from_slice(bottom);
-
-        let mut rest = &mut nodes[..];
-        for width in level_widths(bottom.len()) {
-            let (level, above) = rest.split_at_mut(width);
-            let (pairs, odd) = level.as_flattened().as_chunks::<{ 2 * HASH_BYTES }>();
-            domain.hash_each(pairs, &mut above[..pairs.len()]);
-            if !odd.is_empty() {
-                above[pairs.len()].copy_from_slice(odd);
-            }
-            rest = above;
-        }
-        Self {
-            width: bottom.len(),
-            nodes,
-        }
+        let Forest { width, nodes, .. } = Forest::new(domain, bottom.len(), bottom);
+        Self { width, nodes }
     }
 
     pub fn bottom(&self) -> &[Hash] {
@@ -55,6 +39,64 @@ impl Tree {
     pub fn path(&self, place: u8) -> impl Iterator<Item = Hash> {
         siblings(self.width, 1 << place).map(|index| self.nodes[index])
     }
+}
+
+/// Trees of one width. The upper levels of a lone tree would leave most vector lanes empty, so each level is
+/// hashed for all the trees together.
+pub(crate) struct Forest {
+    width: usize,
+    trees: usize,
+    /// Level after level, and within a level tree after tree.
+    nodes: Vec<Hash>,
+}
+
+impl Forest {
+    /// `bottoms` has `width` hashes for each tree.
+    pub fn new(domain: Domain, width: usize, bottoms: &[Hash]) -> Self {
+        assert!((1..=64).contains(&width) && bottoms.len().is_multiple_of(width));
+        let trees = bottoms.len() / width;
+        let mut nodes = Vec::with_capacity(trees * node_count(width));
+        nodes.extend_from_slice(bottoms);
+        nodes.resize(trees * node_count(width), [0; HASH_BYTES]);
+
+        let mut rest = &mut nodes[..];
+        for width in level_widths(width) {
+            let (level, above) = rest.split_at_mut(trees * width);
+            if width.is_multiple_of(2) {
+                domain.hash_each(pairs_in(level), &mut above[..level.len() / 2]);
+            } else {
+                let pairs = level.chunks(width).flat_map(pairs_in);
+                let parents = above.chunks_mut(width.div_ceil(2)).take(trees);
+                domain.hash_scattered(pairs, parents.flat_map(|it| &mut it[..width / 2]));
+                for (tree, own) in level.chunks(width).enumerate() {
+                    above[(tree + 1) * width.div_ceil(2) - 1] = own[width - 1];
+                }
+            }
+            rest = above;
+        }
+        Self { width, trees, nodes }
+    }
+
+    pub fn roots(&self) -> &[Hash] {
+        &self.nodes[self.nodes.len() - self.trees..]
+    }
+
+    pub fn tree(&self, index: usize) -> Tree {
+        let (mut nodes, mut start) = (Vec::with_capacity(node_count(self.width)), 0);
+        for width in level_widths(self.width).chain([1]) {
+            nodes.extend_from_slice(&self.nodes[start + index * width..][..width]);
+            start += self.trees * width;
+        }
+        Tree {
+            width: self.width,
+            nodes,
+        }
+    }
+}
+
+/// An odd hash at the end is left out.
+fn pairs_in(level: &[Hash]) -> &[[u8; 2 * HASH_BYTES]] {
+    level.as_flattened().as_chunks().0
 }
 
 /// The number of nodes in a tree over `width` hashes.
@@ -132,6 +174,19 @@ fn bits(mut set: u64) -> impl Iterator<Item = usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_tree_of_a_forest_is_the_one_that_it_would_be_alone() {
+        for (width, trees) in itertools::iproduct!(1..=20, [0, 1, 3, 19]) {
+            let bottoms = Vec::from_iter((0..width * trees).map(|it| Domain::Leaf.hash(&[&usize::to_le_bytes(it)])));
+            let forest = Forest::new(Domain::RowNode, width, &bottoms);
+            for (index, bottom) in bottoms.chunks(width).enumerate() {
+                let alone = Tree::new(Domain::RowNode, bottom);
+                assert_eq!(forest.tree(index).nodes, alone.nodes);
+                assert_eq!(forest.roots()[index], alone.root());
+            }
+        }
+    }
 
     #[test]
     fn any_set_of_places_folds_to_the_root_with_exactly_its_siblings() {

@@ -12,12 +12,13 @@ use stonework_net::Links;
 use crate::accusations::AccusationLog;
 use crate::config::Config;
 use crate::heartbeat::Heartbeat;
+use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::workers::Workers;
 
 /// The token with which the heartbeat's thread and the workers wake the loop.
 pub(crate) const WAKER: Token = Token(0);
-/// The token of the store's file descriptor.
+/// The token of the store's file descriptors.
 pub(crate) const STORE: Token = Token(1);
 
 /// Everything of a server but its member and its store.
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     /// The links of callers.
     pub(crate) links: Links,
     pub(crate) workers: Workers,
+    pub(crate) loans: Loans,
     pub(crate) heartbeat: Heartbeat,
     /// The keys that the manager has revoked, which outlast even the data directory.
     pub(crate) revoked: HashSet<PublicKey>,

@@ -1,4 +1,4 @@
-//! The threads that check and rebuild columns.
+//! The threads that decrypt, check and rebuild columns.
 //!
 //! A job takes up to about a millisecond, which a busy loop cannot spare. But handing it over costs two
 //! wake-ups, and the column then misses the cache on both threads. So a loop that mostly sleeps does a
@@ -13,13 +13,15 @@ use async_channel::Sender;
 use mio::Waker;
 use stonework_task::Job;
 
-/// The loop does a job itself only once it has slept for this many times as long as its last one took.
+/// The loop spends at most about this long on jobs in a row.
+const MAX_CREDIT: Duration = Duration::from_micros(200);
+/// It earns the time for jobs by sleeping this many times as long.
 const SLEEP_PER_JOB_TIME: u32 = 4;
 
 /// Decides whether the loop or a worker does a job.
 pub(crate) struct Dispatcher {
     workers: Workers,
-    /// How long the loop has yet to sleep before it does another job.
+    /// How long the loop must sleep to have all its credit again.
     owed_sleep: Cell<Duration>,
 }
 
@@ -32,12 +34,12 @@ impl Dispatcher {
     }
 
     pub(crate) fn run(&self, job: Job) {
-        if !self.owed_sleep.get().is_zero() {
+        if self.owed_sleep.get() > (if stonework_store::probe("nocredit") { 0 } else { SLEEP_PER_JOB_TIME }) * MAX_CREDIT {
             return self.workers.run(job);
         }
         let began = Instant::now();
         job();
-        self.owed_sleep.set(SLEEP_PER_JOB_TIME * began.elapsed());
+        (self.owed_sleep).update(|owed| owed + SLEEP_PER_JOB_TIME * began.elapsed());
     }
 
     pub(crate) fn note_sleep(&self, slept: Duration) {
@@ -69,7 +71,11 @@ impl Workers {
         Ok(Self(jobs))
     }
 
-    fn run(&self, job: Job) {
+    pub(crate) fn has_threads(&self) -> bool {
+        !self.0.is_closed()
+    }
+
+    pub(crate) fn run(&self, job: Job) {
         if let Err(refused) = self.0.try_send(job) {
             refused.into_inner()();
         }

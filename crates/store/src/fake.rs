@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
@@ -186,11 +186,9 @@ impl Queue for FakeDisk {
             "the store waits for a disk that has nothing to do"
         );
     }
-}
 
-impl AsRawFd for FakeDisk {
-    fn as_raw_fd(&self) -> RawFd {
-        -1
+    fn descriptors(&self) -> Vec<RawFd> {
+        Vec::new()
     }
 }
 

@@ -55,3 +55,8 @@ async fn unless_failed<T>(receiver: futures::channel::oneshot::Receiver<T>) -> T
 fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
+
+pub fn probe(name: &str) -> bool { // PROBE
+    static P: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| std::env::var("PROBE").unwrap_or_default().split(',').map(String::from).collect());
+    P.iter().any(|it| it == name)
+}

@@ -21,7 +21,7 @@ use stonework_storage::{Damage, Full, Pending, Piece, Unreadable};
 use stonework_task::Signal;
 
 use crate::contents::{Contents, StoredPiece};
-use crate::io::{Buffer, Disk, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
+use crate::io::{Buffer, Disk, Durability, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{Journal, PieceRecord, Record, SlotList};
 use crate::rows::PROBES;
 use crate::scrub::Findings;
@@ -51,6 +51,8 @@ pub(crate) struct PartStore {
     arriving: RefCell<BTreeMap<SegmentId, Piece>>,
     /// The parts that are held or arriving, where there are any.
     counts: RefCell<BTreeMap<(VolumeId, GroupId), u64>>,
+    /// How many pieces are being written to their slots, or synced.
+    writers: Cell<usize>,
     /// Counts the syncs of the slots that have begun, and those that have ended.
     syncs: Cell<(u64, u64)>,
     synced: Signal,
@@ -130,6 +132,7 @@ impl PartStore {
             cache: ProofCache::new(cache_bytes).into(),
             arriving: RefCell::default(),
             counts: counts.into(),
+            writers: Cell::default(),
             syncs: Cell::default(),
             synced: Signal::default(),
             is_unreadable: Cell::default(),
@@ -258,8 +261,11 @@ impl PartStore {
             .map(|&(part, _)| part)
             .zip(slots.iter().copied())
             .collect();
-        match self.write_slots(name, images, &slots).await {
-            Ok(()) => self.sync_slots().await,
+        self.writers.update(|count| count + 1);
+        let written = self.write_slots(name, images, &slots).await;
+        self.writers.update(|count| count - 1);
+        match written {
+            Ok(()) => {}
             Err(error) if is_out_of_space(&error) => {
                 self.space.release(slots.into_iter());
                 return Err(Full);
@@ -275,30 +281,52 @@ impl PartStore {
         Ok(())
     }
 
-    /// Takes one operation for each run of slots that the parts fill without a gap.
+    /// Makes the parts durable in their slots, with one operation for each run that they fill without a gap.
+    ///
+    /// A sync costs two more turns and a thread's wake-up, which pays only if writes share it. So a lone write
+    /// syncs itself.
     async fn write_slots(
         &self,
         name: PartName,
         images: Vec<(u8, PartImage)>,
         slots: &[Slot],
     ) -> io::Result<()> {
-        let placed: Vec<_> = images.into_iter().zip(slots.iter().copied()).collect();
-        let runs = placed.chunk_by(|((_, image), slot), (_, next)| {
-            image.leaves.len() == MAX_PART_ROWS * BLOCK_BYTES && self.files.adjoin(*slot, *next)
-        });
-        let writes = join_all(runs.map(|run| {
-            let mut buffer = Buffer::with_capacity(run.len() * SLOT_BYTES as usize);
-            for &((part, ref image), slot) in run {
-                let page = ProofPage::of(image);
-                buffer.extend(&page.encode(PartName { part, ..name }));
-                buffer.extend(&image.leaves);
-                self.cache.borrow_mut().insert(slot, page);
+        let mut proof_pages = Buffer::zeroed(images.len() * PAGE_BYTES);
+        let rooms = proof_pages.as_chunks_mut().0.iter_mut().zip(slots);
+        for (&(part, ref image), (room, &slot)) in images.iter().zip(rooms) {
+            let page = ProofPage::of(image);
+            page.encode(PartName { part, ..name }, room);
+            self.cache.borrow_mut().insert(slot, page);
+        }
+
+        let mut proof_pages = proof_pages.into_bytes();
+        let mut runs: Vec<(Slot, Vec<Bytes>)> = Vec::new();
+        let mut last_whole = None;
+        for ((_, PartImage { leaves, .. }), &slot) in images.into_iter().zip(slots) {
+            let follows = last_whole.is_some_and(|last| self.files.adjoin(last, slot));
+            last_whole = (leaves.len() == MAX_PART_ROWS * BLOCK_BYTES).then_some(slot);
+            let pieces = [proof_pages.split_to(PAGE_BYTES), leaves];
+            match runs.last_mut().filter(|_| follows) {
+                Some((_, run)) => run.extend(pieces),
+                None => runs.push((slot, pieces.into())),
             }
-            self.disk
-                .write(Lane::Bulk, self.files.place_of(run[0].1), buffer)
+        }
+
+        let durability = match (runs.len(), self.writers.get()) {
+            _ if crate::probe("nodsync") => Durability::OnSync,
+            _ if crate::probe("alldsync") => Durability::OnWrite,
+            (1, 1) => Durability::OnWrite,
+            _ => Durability::OnSync,
+        };
+        let writes = join_all(runs.into_iter().map(|(slot, pieces)| {
+            let place = self.files.place_for(durability, slot);
+            self.disk.write_pieces(Lane::Bulk, place, pieces)
         }));
-        drop(placed);
-        writes.await.into_iter().collect()
+        writes.await.into_iter().collect::<io::Result<()>>()?;
+        if durability == Durability::OnSync {
+            self.sync_slots().await;
+        }
+        Ok(())
     }
 
     /// Ends after a sync that began after this call. Writes that end together share one.

@@ -113,7 +113,8 @@ fn measure(
 ) -> Result<()> {
     let (hosts, column_bytes) = (u64::from(arguments.hosts), shape.rows() * BLOCK_BYTES);
     let segments = (arguments.size.0 / hosts / column_bytes as u64).max(1);
-    let quota_parts = segments * shape.parts() as u64;
+    // The store would grow its file ahead of the last Puts, if it had not been promised more than those.
+    let quota_parts = segments * shape.parts() as u64 * 5 / 4 + 256;
     let gap = (arguments.rate).map(|rate| hosts as f64 * column_bytes as f64 / (rate * 1e9));
     let gap = Duration::try_from_secs_f64(gap.unwrap_or(0.0)).context("that is no rate")?;
 

@@ -7,6 +7,11 @@ use bytes::Bytes;
 /// The unit of all transfers.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
+/// Whether a transfer can use these bytes where they lie.
+pub(crate) fn is_aligned(bytes: &[u8]) -> bool {
+    (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(PAGE_BYTES)
+}
+
 /// Bytes that start at a multiple of [`PAGE_BYTES`] in memory.
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -28,6 +33,12 @@ impl Buffer {
         buffer
     }
 
+    pub fn concat(pieces: &[Bytes]) -> Self {
+        let mut buffer = Self::with_capacity(pieces.iter().map(Bytes::len).sum());
+        pieces.iter().for_each(|piece| buffer.extend(piece));
+        buffer
+    }
+
     pub fn extend(&mut self, bytes: &[u8]) {
         self.make_room(self.len() + bytes.len());
         self.memory.extend_from_slice(bytes);
@@ -36,6 +47,10 @@ impl Buffer {
     pub fn resize(&mut self, bytes: usize) {
         self.make_room(bytes);
         self.memory.resize(self.start + bytes, 0);
+    }
+
+    pub fn clear(&mut self) {
+        self.memory.truncate(self.start);
     }
 
     pub fn into_bytes(self) -> Bytes {

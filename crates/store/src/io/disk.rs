@@ -13,10 +13,11 @@ use std::os::fd::RawFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
-use super::buffer::{Buffer, PAGE_BYTES};
+use super::buffer::{Buffer, PAGE_BYTES, is_aligned};
 use super::files::File;
 use super::queue::Queue;
 use super::task::{Direction, Done, Task, TaskId, Transfer};
@@ -31,6 +32,10 @@ const MAX_BULK_BYTES: usize = 1 << 20;
 /// trickles past the reads, and yet a long queue drains at full speed.
 const MIN_BULK_BYTES: usize = 256 << 10;
 const BACKLOG_FRACTION: usize = 16;
+
+/// Bulk transfers end one by one, and each would cost a response's packet and a call to start the next. So their
+/// futures end together, once this much has ended or the device has no more.
+const BULK_BATCH_BYTES: usize = 128 << 10;
 
 /// Guests count as reading for so many tasks after a prompt read.
 const READING_TASKS: TaskId = 256;
@@ -75,7 +80,11 @@ struct State {
     held_back: VecDeque<Transfer>,
     held_back_bytes: usize,
     reading_until: TaskId,
+    /// What the device has been given of [`Lane::Bulk`], until its futures end.
     bulk_bytes: usize,
+    /// Those of these transfers that have ended, and wait for others.
+    ended_bulk: Vec<(oneshot::Sender<Done>, Done)>,
+    ended_bulk_bytes: usize,
     traffic: Traffic,
     is_hung: bool,
     fault: Option<Fault>,
@@ -94,6 +103,8 @@ impl Disk {
             held_back_bytes: 0,
             reading_until: 0,
             bulk_bytes: 0,
+            ended_bulk: Vec::new(),
+            ended_bulk_bytes: 0,
             traffic: Traffic::default(),
             is_hung: false,
             fault: None,
@@ -108,20 +119,39 @@ impl Disk {
         place: Place,
         bytes: usize,
     ) -> impl Future<Output = (Buffer, bool)> + use<> {
-        let done = self.transfer(lane, Direction::Read, place, Buffer::zeroed(bytes));
+        let done = self.transfer(lane, Direction::Read, place, Buffer::zeroed(bytes), Vec::new());
         async {
             let done = done.await;
             (done.buffer, done.result.is_err())
         }
     }
 
+    /// Returns the buffer.
     pub fn write(
         &self,
         lane: Lane,
         place: Place,
         buffer: Buffer,
+    ) -> impl Future<Output = io::Result<Buffer>> + use<> {
+        let done = self.transfer(lane, Direction::Write, place, buffer, Vec::new());
+        async {
+            let done = done.await;
+            done.result.map(|()| done.buffer)
+        }
+    }
+
+    /// Writes the pieces end to end in one operation. They are copied only if one is not aligned.
+    pub fn write_pieces(
+        &self,
+        lane: Lane,
+        place: Place,
+        pieces: Vec<Bytes>,
     ) -> impl Future<Output = io::Result<()>> + use<> {
-        let done = self.transfer(lane, Direction::Write, place, buffer);
+        let (buffer, pieces) = match pieces.iter().all(|piece| is_aligned(piece)) && !crate::probe("copy") {
+            true => (Buffer::default(), pieces),
+            false => (Buffer::concat(&pieces), Vec::new()),
+        };
+        let done = self.transfer(lane, Direction::Write, place, buffer, pieces);
         async { done.await.result }
     }
 
@@ -150,35 +180,36 @@ impl Disk {
         direction: Direction,
         (file, offset): Place,
         buffer: Buffer,
+        pieces: Vec<Bytes>,
     ) -> impl Future<Output = Done> + use<> {
-        assert!(
-            buffer.len().is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64)
-        );
         let state = &mut *self.0.borrow_mut();
-        let (id, done) = state.add_waiter(if lane == Lane::Bulk { buffer.len() } else { 0 });
+        let transfer = Transfer {
+            id: state.next_id,
+            direction,
+            is_urgent: lane == Lane::Journal,
+            file,
+            offset,
+            buffer,
+            pieces,
+        };
+        let bytes = transfer.bytes();
+        assert!(bytes.is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64));
+
+        let (id, done) = state.add_waiter(if lane == Lane::Bulk { bytes } else { 0 });
         if direction == Direction::Read {
             if lane == Lane::Prompt {
                 state.reading_until = id + READING_TASKS;
             }
             state.reads.insert(id);
             state.traffic.reads += 1;
-            state.traffic.read_bytes += buffer.len() as u64;
+            state.traffic.read_bytes += bytes as u64;
         } else {
             state.traffic.writes += 1;
-            state.traffic.written_bytes += buffer.len() as u64;
+            state.traffic.written_bytes += bytes as u64;
         }
 
-        let is_urgent = lane == Lane::Journal;
-        let transfer = Transfer {
-            id,
-            direction,
-            is_urgent,
-            file,
-            offset,
-            buffer,
-        };
         if lane == Lane::Bulk {
-            state.held_back_bytes += transfer.buffer.len();
+            state.held_back_bytes += bytes;
             state.held_back.push_back(transfer);
         } else if state.fault.is_none() {
             state.queue.push(Task::Transfer(transfer));
@@ -220,8 +251,8 @@ impl Disk {
             && state.bulk_bytes < state.bulk_limit_bytes()
             && let Some(transfer) = state.held_back.pop_front()
         {
-            state.held_back_bytes -= transfer.buffer.len();
-            state.bulk_bytes += transfer.buffer.len();
+            state.held_back_bytes -= transfer.bytes();
+            state.bulk_bytes += transfer.bytes();
             state.queue.push(Task::Transfer(transfer));
         }
         state.queue.start();
@@ -232,15 +263,21 @@ impl Disk {
         let state = &mut *self.0.borrow_mut();
         while let Some(done) = state.queue.pop() {
             let waiter = state.waiters.remove(&done.id).expect("each task ends once");
-            state.bulk_bytes -= waiter.bulk_bytes;
             if state.reads.remove(&done.id)
                 && let Err(error) = &done.result
             {
                 state.count_read_error(error);
             }
-            if state.fault.is_none() {
+            if waiter.bulk_bytes > 0 {
+                state.ended_bulk_bytes += waiter.bulk_bytes;
+                state.ended_bulk.push((waiter.done, done));
+            } else if state.fault.is_none() {
                 _ = waiter.done.send(done);
             }
+        }
+        let least = if crate::probe("noround") { 0 } else if crate::probe("bigground") { 256 << 10 } else { BULK_BATCH_BYTES };
+        if state.ended_bulk_bytes >= state.bulk_bytes.min(least) {
+            state.deliver_bulk();
         }
     }
 
@@ -280,12 +317,21 @@ impl Disk {
         self.0.borrow().traffic
     }
 
-    pub fn descriptor(&self) -> RawFd {
-        self.0.borrow().queue.as_raw_fd()
+    pub fn descriptors(&self) -> Vec<RawFd> {
+        self.0.borrow().queue.descriptors()
     }
 }
 
 impl State {
+    fn deliver_bulk(&mut self) {
+        self.bulk_bytes -= std::mem::take(&mut self.ended_bulk_bytes);
+        for (waiter, done) in self.ended_bulk.drain(..) {
+            if self.fault.is_none() {
+                _ = waiter.send(done);
+            }
+        }
+    }
+
     fn bulk_limit_bytes(&self) -> usize {
         match self.next_id < self.reading_until {
             true => (self.held_back_bytes / BACKLOG_FRACTION).clamp(MIN_BULK_BYTES, MAX_BULK_BYTES),

@@ -1,10 +1,10 @@
 //! The queue that runs tasks, so that the loop need not wait for the disk.
 //!
 //! Transfers go through io_uring where the kernel allows that, and everything else goes through
-//! threads. A task that ends makes the queue's file descriptor readable, which wakes the loop.
+//! threads. A task that ends makes one of the queue's file descriptors readable, which wakes the loop.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
@@ -22,13 +22,14 @@ const TRANSFER_THREADS: usize = 8;
 
 /// Runs tasks in any order. Its callers bound their number. Dropping the queue waits for the tasks
 /// that have started.
-pub(crate) trait Queue: AsRawFd + Send {
+pub(crate) trait Queue: Send {
     fn push(&mut self, task: Task);
     /// Starts what was pushed, with one system call for all.
     fn start(&mut self);
     fn pop(&mut self) -> Option<Done>;
     /// Sleeps until a task ends, or for a moment.
     fn wait(&mut self);
+    fn descriptors(&self) -> Vec<RawFd>;
 }
 
 enum Transfers {
@@ -54,7 +55,7 @@ impl SystemQueue {
                  hint: allow it with the sysctl kernel.io_uring_disabled, or in the container"
             )
         };
-        let transfers = match io_uring.then(|| Ring::new(waker.as_raw_fd()).inspect_err(refused)) {
+        let transfers = match io_uring.then(|| Ring::new().inspect_err(refused)) {
             Some(Ok(ring)) => Transfers::Ring(Box::new(ring)),
             _ => Transfers::Threads(Threads::new(TRANSFER_THREADS, &finish, &waker)?),
         };
@@ -65,6 +66,14 @@ impl SystemQueue {
             finished,
             waker,
         })
+    }
+
+    fn readable_when_done(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let ring = match &self.transfers {
+            Transfers::Ring(ring) => Some(ring.as_fd()),
+            Transfers::Threads(_) => None,
+        };
+        ring.into_iter().chain([self.waker.as_fd()])
     }
 
     fn ring(&mut self) -> Option<&mut Ring> {
@@ -94,7 +103,7 @@ impl Queue for SystemQueue {
     fn pop(&mut self) -> Option<Done> {
         while let Some((transfer, moved)) = self.ring().and_then(Ring::pop) {
             let result = match moved {
-                Ok(bytes) if bytes == transfer.buffer.len() => Ok(()),
+                Ok(bytes) if bytes == transfer.bytes() => Ok(()),
                 Err(error) if transfer.direction == Direction::Write && !asks_for_retry(&error) => {
                     Err(error)
                 }
@@ -119,17 +128,14 @@ impl Queue for SystemQueue {
             tv_sec: 0,
             tv_nsec: 10_000_000,
         };
-        _ = rustix::event::poll(
-            &mut [PollFd::new(&self.waker, PollFlags::IN)],
-            Some(&moment),
-        );
+        let watch = |descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN);
+        let mut watched = Vec::from_iter(self.readable_when_done().map(watch));
+        _ = rustix::event::poll(&mut watched, Some(&moment));
         _ = rustix::io::read(&self.waker, &mut [0; 8]);
     }
-}
 
-impl AsRawFd for SystemQueue {
-    fn as_raw_fd(&self) -> RawFd {
-        self.waker.as_raw_fd()
+    fn descriptors(&self) -> Vec<RawFd> {
+        self.readable_when_done().map(|it| it.as_raw_fd()).collect()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
 use io_uring::{IoUring, Probe, opcode, types};
 
@@ -13,19 +13,25 @@ use super::task::{Direction, Transfer};
 
 const DEPTH: usize = 256;
 
+/// The kernel's `struct iovec`, which unlike libc's may be sent to another thread.
+#[repr(C)]
+struct IoVector {
+    address: usize,
+    length: usize,
+}
+
 pub(super) struct Ring {
     ring: IoUring,
     /// The transfers that the kernel has not been given yet, with the urgent ones in front.
     waiting: VecDeque<Transfer>,
     /// Keeps each file and buffer alive for as long as the kernel uses it.
-    in_flight: Vec<Option<Transfer>>,
+    in_flight: Vec<Option<(Transfer, Vec<IoVector>)>>,
     /// The unused indices of `in_flight`.
     vacant: Vec<usize>,
 }
 
 impl Ring {
-    /// A ring that signals the eventfd `waker` whenever a transfer ends.
-    pub fn new(waker: RawFd) -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         // A busy loop need not be interrupted for a completion, since it soon makes a system call
         // anyway.
         let cooperative = IoUring::builder().setup_coop_taskrun().build(DEPTH as u32);
@@ -35,7 +41,6 @@ impl Ring {
         if !probe.is_supported(opcode::Write::CODE) {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        ring.submitter().register_eventfd(waker)?;
         Ok(Self {
             ring,
             waiting: VecDeque::new(),
@@ -61,10 +66,19 @@ impl Ring {
             let descriptor = types::Fd(transfer.file.descriptor().unwrap_or(-1));
             let bytes = transfer.buffer.as_mut_ptr();
             let length = transfer.buffer.len() as u32;
+            let vectors = Vec::from_iter(transfer.pieces.iter().map(|piece| IoVector {
+                address: piece.as_ptr().expose_provenance(),
+                length: piece.len(),
+            }));
             let entry = match transfer.direction {
                 Direction::Read => opcode::Read::new(descriptor, bytes, length)
                     .offset(transfer.offset)
                     .build(),
+                Direction::Write if !vectors.is_empty() => {
+                    opcode::Writev::new(descriptor, vectors.as_ptr().cast(), vectors.len() as u32)
+                        .offset(transfer.offset)
+                        .build()
+                }
                 Direction::Write => opcode::Write::new(descriptor, bytes, length)
                     .offset(transfer.offset)
                     .build(),
@@ -74,9 +88,9 @@ impl Ring {
                 self.in_flight[index].is_none(),
                 "a buffer that the kernel uses is never dropped"
             );
-            self.in_flight[index] = Some(transfer);
+            self.in_flight[index] = Some((transfer, vectors));
 
-            // SAFETY: the buffer's bytes are on the heap, and `in_flight` owns them and the file
+            // SAFETY: the buffer's bytes, the pieces and their vectors are on the heap, and `in_flight` owns them and the file
             // until the completion is taken, which `drop` waits for. Nothing else can reach the
             // buffer.
             let pushed = unsafe { self.ring.submission().push(&entry.user_data(index as u64)) };
@@ -90,7 +104,7 @@ impl Ring {
     pub fn pop(&mut self) -> Option<(Transfer, io::Result<usize>)> {
         let completion = self.ring.completion().next()?;
         let index = completion.user_data() as usize;
-        let transfer = self.in_flight[index]
+        let (transfer, _) = self.in_flight[index]
             .take()
             .expect("each submission completes once");
         self.vacant.push(index);
@@ -100,6 +114,15 @@ impl Ring {
             transfer,
             usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result)),
         ))
+    }
+}
+
+/// It is readable for as long as [`Ring::pop`] has a transfer. So one that ends within a turn, and is taken in the
+/// next, wakes the loop no second time.
+impl AsFd for Ring {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        // SAFETY: the ring owns the descriptor, and outlives the borrow.
+        unsafe { BorrowedFd::borrow_raw(std::os::fd::AsRawFd::as_raw_fd(&self.ring)) }
     }
 }
 

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::buffer::Buffer;
 use super::files::{File, read_salvaging};
 
@@ -24,6 +26,14 @@ pub(crate) struct Transfer {
     pub file: Arc<dyn File>,
     pub offset: u64,
     pub buffer: Buffer,
+    /// A write may have these in place of the buffer, and writes them end to end. Each is aligned.
+    pub pieces: Vec<Bytes>,
+}
+
+impl Transfer {
+    pub fn bytes(&self) -> usize {
+        self.buffer.len() + self.pieces.iter().map(Bytes::len).sum::<usize>()
+    }
 }
 
 pub(crate) enum Task {
@@ -56,8 +66,12 @@ impl Task {
                 file,
                 offset,
                 mut buffer,
+                pieces,
                 ..
             }) => {
+                if !pieces.is_empty() {
+                    buffer = Buffer::concat(&pieces);
+                }
                 let result = match direction {
                     Direction::Read => read_salvaging(&*file, &mut buffer, offset),
                     Direction::Write => file.write(&buffer, offset),

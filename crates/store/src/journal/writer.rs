@@ -31,7 +31,6 @@ pub(crate) struct Fence {
 }
 
 /// Pages of one chunk that have yet to be sent to the disk.
-#[derive(Default)]
 struct Frame {
     pages: Buffer,
     headers: Vec<Header>,
@@ -67,6 +66,8 @@ struct State {
     /// The chunks that the file should stay within.
     limit_chunks: u64,
     scratch: Vec<u8>,
+    /// The buffers of frames that have been written. A new one would be copied each time that it doubled.
+    spare_buffers: Vec<Buffer>,
 }
 
 pub(crate) struct Journal {
@@ -101,6 +102,7 @@ impl Journal {
             is_refused: false,
             limit_chunks: 0,
             scratch: Vec::new(),
+            spare_buffers: Vec::new(),
         };
         state.add_page(chunk_pages);
         Self {
@@ -312,9 +314,10 @@ impl Journal {
         // A run's first page goes alone, so that every run which has left a page has left a start.
         let max_frames = if state.durable == self.first_page {
             1
-        } else {
+        } else if crate::probe("one") { 1 } else if crate::probe("two") { 2 } else {
             MAX_FRAMES
         };
+        if crate::probe("lazy") && state.unsent.len() == 1 && state.durable > self.first_page && state.open.length > 0 && state.unsent[0].pages.len() < 65536 && state.waiters.back().is_none_or(|it| it.0 <= start_of(state.first_unsent())) && !state.is_refused { return None; } // PROBE
         if state.unsent.is_empty() || state.in_flight.len() >= max_frames {
             return None;
         }
@@ -344,14 +347,18 @@ impl Journal {
         let journal = self.clone();
         Some(async move {
             match write.await {
-                Ok(()) => journal.handle_written(end),
+                Ok(pages) => journal.handle_written(end, pages),
                 Err(error) => journal.disk.fail(format!("a write: {error}")).await,
             }
         })
     }
 
-    fn handle_written(&self, end: u64) {
+    fn handle_written(&self, end: u64, mut pages: Buffer) {
         let mut state = self.state.borrow_mut();
+        if state.spare_buffers.len() < MAX_FRAMES && !crate::probe("nospare") {
+            pages.clear();
+            state.spare_buffers.push(pages);
+        }
         let frame = state.in_flight.iter_mut().find(|frame| frame.0 == end);
         frame.expect("the frame was in flight").1 = true;
         while let Some((end, _)) = state.in_flight.pop_front_if(|(_, has_ended)| *has_ended) {
@@ -382,7 +389,7 @@ impl Journal {
         let journal = self.clone();
         Some(async move {
             let is_ready = match write.await {
-                Ok(()) => true,
+                Ok(_) => true,
                 Err(error) if is_out_of_space(&error) => false,
                 Err(error) => journal.disk.fail(format!("a write: {error}")).await,
             };
@@ -470,7 +477,10 @@ impl State {
 
     fn begin_page(&mut self, chunk_pages: u64) {
         if self.unsent.is_empty() || self.open.number.is_multiple_of(chunk_pages) {
-            self.unsent.push_back(Frame::default());
+            self.unsent.push_back(Frame {
+                pages: self.spare_buffers.pop().unwrap_or_default(),
+                headers: Vec::new(),
+            });
         }
         let pages = &mut self.unsent.back_mut().expect("there is a frame").pages;
         pages.resize(pages.len() + PAGE_BYTES);

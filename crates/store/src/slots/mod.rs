@@ -24,6 +24,8 @@ pub(crate) type Slot = u32;
 #[derive(Clone)]
 pub(crate) struct SlotFiles {
     files: Arc<[Arc<dyn File>]>,
+    /// The same files, opened so that each write is durable by itself.
+    durable_files: Arc<[Arc<dyn File>]>,
     file_slots: u32,
 }
 
@@ -38,9 +40,12 @@ impl SlotFiles {
         while count < most && files.exists(&name(count))? {
             count += 1;
         }
-        let open = |index| files.open(&name(index), Durability::OnSync);
+        let open = |durability| -> io::Result<_> {
+            (0..count).map(|index| files.open(&name(index), durability)).collect()
+        };
         Ok(Self {
-            files: (0..count).map(open).collect::<io::Result<_>>()?,
+            files: open(Durability::OnSync)?,
+            durable_files: open(Durability::OnWrite)?,
             file_slots,
         })
     }
@@ -51,7 +56,15 @@ impl SlotFiles {
     }
 
     pub fn place_of(&self, slot: Slot) -> Place {
-        let file = self.files[(slot / self.file_slots) as usize].clone();
+        self.place_for(Durability::OnSync, slot)
+    }
+
+    pub fn place_for(&self, durability: Durability, slot: Slot) -> Place {
+        let files = match durability {
+            Durability::OnSync => &self.files,
+            Durability::OnWrite => &self.durable_files,
+        };
+        let file = files[(slot / self.file_slots) as usize].clone();
         (file, u64::from(slot % self.file_slots) * SLOT_BYTES)
     }
 

@@ -63,8 +63,8 @@ impl ProofPage {
         }
     }
 
-    pub fn encode(&self, name: PartName) -> [u8; PAGE_BYTES] {
-        let mut page = [0; PAGE_BYTES];
+    /// `page` is all zeros.
+    pub fn encode(&self, name: PartName, page: &mut [u8; PAGE_BYTES]) {
         page[..self.proof.len()].copy_from_slice(&self.proof);
         let footer = Footer {
             name,
@@ -77,7 +77,6 @@ impl ProofPage {
             .expect("the footer has room");
         let sum = checksum(&page[..CHECKSUM_START]);
         page[CHECKSUM_START..].copy_from_slice(&sum.to_le_bytes());
-        page
     }
 
     /// Checks a page, which may be any bytes at all.
