@@ -60,4 +60,5 @@ The last row has a figure for each 4 s, and includes the idle volumes' cleaning.
 ## Wrong guesses
 
 - **That a recall could take half of any excess.** A lone volume that had the whole disk found the reserve low, and cleaned itself for nobody.
+- **That a holder with nothing to return need not answer.** Its uncommitted data looks like a loan, so a neighbour waited a second for a new log, near the end of a first fill. It now commits once for each recall that somebody waits for.
 - **That a trimmed volume shows by its need alone.** A thin, busy volume with much garbage looked trimmed at every commit, and would never have got room ahead.
