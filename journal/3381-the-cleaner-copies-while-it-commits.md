@@ -55,3 +55,5 @@ In 1.75 times the data, no two differ by more than 0.03. The last clause keeps a
 - The reserve for the index allows for rewriting all of it, three times over.
 
 That volume of 1.75 GiB, in a quota of 1.17 times that, was also run to a steady state: the three passes of mixed overwrites took 1.96, 2.48 and 2.52 copies for a block.
+
+The probe of a cleaning's phases and the switches for tuning are in 6f9657ed, which the history keeps and the product lacks.
