@@ -13,6 +13,9 @@ spec:
     spec:
       automountServiceAccountToken: false
       priorityClassName: system-node-critical
+      # A pod that tolerates a node's taint needs its volumes there too.
+      tolerations:
+        - operator: Exists
       containers:
         - name: registrar
           image: registry.k8s.io/sig-storage/csi-node-driver-registrar:v2.13.0

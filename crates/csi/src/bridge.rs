@@ -23,6 +23,7 @@ use tonic::Status;
 use crate::ApiOptions;
 use crate::api::Api;
 use crate::changes::{InlineChanges, THREADS};
+use crate::file_size::FileSize;
 use crate::link::{Address, Link};
 
 /// How many requests the kernel has in flight, which is the depth of a loop device's queue.
@@ -112,13 +113,21 @@ fn mount(
     let mut config = Config::default();
     config.mount_options = vec![MountOption::FSName("stonework".into())];
     config.n_threads = Some(THREADS);
-    let inline = InlineChanges::default();
-    Ok(Session::new(Bridge { link, inline }, &file, &config)?)
+    let size = Arc::<FileSize>::default();
+    let bridge = Bridge {
+        link,
+        size: size.clone(),
+        inline: InlineChanges::default(),
+    };
+    let session = Session::new(bridge, &file, &config)?;
+    size.connect(session.notifier());
+    Ok(session)
 }
 
 /// A file system whose root is its only file.
 struct Bridge {
     link: Arc<Link>,
+    size: Arc<FileSize>,
     inline: InlineChanges,
 }
 
@@ -143,7 +152,7 @@ impl Filesystem for Bridge {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let size = self.link.size_bytes();
+        let size = self.size.bytes();
         let attributes = FileAttr {
             ino,
             size,
@@ -169,7 +178,7 @@ impl Filesystem for Bridge {
         let flags = FopenFlags::FOPEN_DIRECT_IO
             | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES
             | FopenFlags::FOPEN_NOFLUSH;
-        match self.link.learn_size() {
+        match self.link.learn_size().and_then(|it| self.size.raise_to(it)) {
             Ok(()) => reply.opened(FileHandle(0), flags),
             Err(error) => reply.error(error.into()),
         }

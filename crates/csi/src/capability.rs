@@ -55,6 +55,14 @@ impl Capability {
         })
     }
 
+    /// The least size of a new volume that can be used in this way.
+    pub(crate) fn min_bytes(&self) -> u64 {
+        match self.is_block {
+            true => 0,
+            false => self.kind.unwrap_or(Kind::default_for(0)).min_bytes(),
+        }
+    }
+
     pub(crate) fn check_all(capabilities: &[VolumeCapability]) -> Result<Vec<Self>> {
         (capabilities.iter())
             .map(|it| Self::check(Some(it)))

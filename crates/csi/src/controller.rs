@@ -13,7 +13,7 @@ use crate::api::{Api, found};
 use crate::capability::{Capability, size_in};
 use crate::locks::Locks;
 use crate::spec::*;
-use crate::{ApiOptions, Result, file_system, names};
+use crate::{ApiOptions, Result, names};
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 const BLOCK_BYTES: u32 = 4096;
@@ -141,10 +141,9 @@ impl Controller {
             return Err(names::missing("volume capability"));
         }
         let capabilities = Capability::check_all(&request.volume_capabilities)?;
-        let min_bytes = match capabilities.iter().all(|it| it.is_block) {
-            true => BLOCK_BYTES.into(),
-            false => file_system::MIN_BYTES,
-        };
+        let min_bytes = (capabilities.iter())
+            .map(Capability::min_bytes)
+            .fold(BLOCK_BYTES.into(), u64::max);
         let template = template(&request.parameters)?;
         let range = request.capacity_range.unwrap_or_default();
 

@@ -16,7 +16,8 @@ use crate::device::unmount;
 use crate::programs::{run, run_allowing};
 
 /// Below half of this an ext4 gets no journal, and it gains none as it grows.
-pub(crate) const MIN_BYTES: u64 = 16 << 20;
+const MIN_EXT4_BYTES: u64 = 16 << 20;
+/// `mkfs.xfs` refuses less.
 const MIN_XFS_BYTES: u64 = 300 << 20;
 
 /// Keeps `e2fsck` from making a missing `lost+found`, which is its problem 0x030004. It would do so
@@ -35,6 +36,14 @@ impl Kind {
         match size_bytes {
             MIN_XFS_BYTES.. => Self::Xfs,
             _ => Self::Ext4,
+        }
+    }
+
+    /// The least size of a volume that can be formatted.
+    pub(crate) fn min_bytes(self) -> u64 {
+        match self {
+            Self::Ext4 => MIN_EXT4_BYTES,
+            Self::Xfs => MIN_XFS_BYTES,
         }
     }
 

@@ -15,6 +15,7 @@ mod capability;
 mod changes;
 mod controller;
 mod device;
+mod file_size;
 mod file_system;
 mod formatting;
 mod link;

@@ -166,8 +166,8 @@ impl Link {
     }
 
     /// NBD tells a client the size only as it connects.
-    pub(crate) fn learn_size(&self) -> io::Result<()> {
-        self.connect().map(drop)
+    pub(crate) fn learn_size(&self) -> io::Result<u64> {
+        self.connect().map(|_| self.size_bytes())
     }
 
     fn connect(&self) -> io::Result<Connection> {

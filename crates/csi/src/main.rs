@@ -12,17 +12,15 @@ use stonework_csi::{ApiOptions, Controller, Node, Plugin, bridge, serve};
 enum Role {
     /// Create, attach, grow and delete volumes and snapshots, with a tenant's token
     Controller {
-        /// The Unix socket to listen on
-        #[arg(long)]
-        socket: PathBuf,
+        #[command(flatten)]
+        endpoint: Endpoint,
         #[command(flatten)]
         api: ApiOptions,
     },
     /// Mount the volumes that are attached to this host, with this host's token
     Node {
-        /// The Unix socket to listen on
-        #[arg(long)]
-        socket: PathBuf,
+        #[command(flatten)]
+        endpoint: Endpoint,
         /// Where to keep the file behind each volume's loop device
         #[arg(long, default_value = "/run/stonework-csi")]
         run_dir: PathBuf,
@@ -33,16 +31,34 @@ enum Role {
     Bridge(bridge::Options),
 }
 
+#[derive(clap::Args)]
+struct Endpoint {
+    /// The Unix socket to listen on, as a path or as unix:///PATH
+    #[arg(long, env = "CSI_ENDPOINT", value_parser = socket_path)]
+    socket: PathBuf,
+}
+
+/// Takes a path, or either of gRPC's ways to name one.
+fn socket_path(text: &str) -> Result<PathBuf, &'static str> {
+    let path = (text.strip_prefix("unix://"))
+        .or(text.strip_prefix("unix:"))
+        .unwrap_or(text);
+    match path.is_empty() || path.contains("://") {
+        true => Err("the driver listens only on a Unix socket, such as unix:///csi/csi.sock"),
+        false => Ok(path.into()),
+    }
+}
+
 fn run(role: Role) -> anyhow::Result<()> {
     match role {
-        Role::Controller { socket, api } => {
-            serve(&socket, Plugin::Controller(Controller::new(api)?))
+        Role::Controller { endpoint, api } => {
+            serve(&endpoint.socket, Plugin::Controller(Controller::new(api)?))
         }
         Role::Node {
-            socket,
+            endpoint,
             run_dir,
             api,
-        } => serve(&socket, Plugin::Node(Node::new(api, &run_dir)?)),
+        } => serve(&endpoint.socket, Plugin::Node(Node::new(api, &run_dir)?)),
         Role::Bridge(options) => bridge::run(options),
     }
 }
@@ -57,4 +73,19 @@ fn main() -> ExitCode {
     run(role)
         .inspect_err(|error| eprintln!("error: {error:#}"))
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_is_a_path_or_a_unix_address() {
+        for text in ["/a/csi.sock", "unix:/a/csi.sock", "unix:///a/csi.sock"] {
+            assert_eq!(socket_path(text), Ok("/a/csi.sock".into()));
+        }
+        for text in ["", "unix://", "tcp://127.0.0.1:1000"] {
+            assert!(socket_path(text).is_err(), "{text}");
+        }
+    }
 }

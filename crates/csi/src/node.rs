@@ -167,10 +167,11 @@ impl Node {
                     kind.name()
                 )));
             }
-            if size_bytes < file_system::MIN_BYTES {
+            if size_bytes < kind.min_bytes() {
                 return Err(Status::failed_precondition(format!(
-                    "{volume} is too small for a file system with a journal; hint: expand it to {} MiB",
-                    file_system::MIN_BYTES >> 20
+                    "{volume} is too small for an {} with a journal; hint: expand it to {} MiB",
+                    kind.name(),
+                    kind.min_bytes() >> 20
                 )));
             }
             formatting::format(device, size_bytes, kind)?;
@@ -357,9 +358,11 @@ impl Node {
         };
         backing.devices()?.iter().try_for_each(Device::grow)?;
 
-        // The pod's own path may be read-only, so the staging path comes first.
+        // The pod's own path may be read-only, so the staging path comes first. If that is read-only
+        // too, the file system grows when it is next staged for writing.
         for place in [&request.staging_target_path, &request.volume_path].map(Path::new) {
             if place.is_dir()
+                && !file_system::is_read_only(place)?
                 && let Some(device) = backing.device_at(place)?
             {
                 let kind = Kind::on(&device.path())?;

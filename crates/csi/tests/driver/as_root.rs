@@ -242,6 +242,76 @@ fn a_block_volume_keeps_concurrent_writes_and_grows_while_in_use() {
 }
 
 #[test]
+fn a_busy_block_volume_can_be_read_in_its_new_space() {
+    let rig = Rig::up();
+    let volume = rig.create("raw", 32, None).unwrap();
+    let pod = rig.pod(&volume, 0, "block").start();
+    let path = &pod.path;
+
+    thread::scope(|scope| {
+        let _stop_when_dropped = [(); 32].map(|()| {
+            let (stop, stopped) = channel::<()>();
+            let offset = rand::random_range(0..4096) * 4096;
+            scope.spawn(move || {
+                let device = File::options().write(true).open(path).unwrap();
+                while stopped.try_recv() == Err(TryRecvError::Empty) {
+                    device.write_all_at(&[1; 4096], offset).unwrap();
+                    device.sync_data().unwrap();
+                }
+            });
+            stop
+        });
+
+        for mebibytes in 33..64 {
+            pod.expand(mebibytes);
+            check_device(&pod, mebibytes * MIB - 4096, &[0; 4096]);
+        }
+    });
+
+    pod.stop();
+    rig.check_nothing_is_left();
+}
+
+#[test]
+fn a_tiny_claim_is_made_large_enough_for_its_file_system() {
+    let rig = Rig::up();
+    for (kind, least_mebibytes) in [("xfs", 300), ("ext4", 16)] {
+        let (volume, mebibytes) = rig.create_for(kind, 1);
+        assert_eq!(mebibytes, least_mebibytes);
+
+        let pod = rig.pod(&volume, 0, kind).start();
+        write(&pod.path, 0).unwrap();
+        check(&pod, 1);
+        pod.stop();
+    }
+    rig.check_nothing_is_left();
+}
+
+#[test]
+fn a_volume_that_is_expanded_under_its_readers_grows_for_its_next_writer() {
+    let rig = Rig::up();
+    for kind in ["xfs", "ext4"] {
+        let volume = rig.create(kind, 320, None).unwrap();
+        let writer = rig.pod(&volume, 0, kind).start();
+        write(&writer.path, 0).unwrap();
+        writer.stop();
+
+        let mut reader = rig.pod(&volume, 1, kind);
+        reader.mode = Mode::MultiNodeReaderOnly;
+        let reader = reader.start();
+        reader.expand(640);
+        check(&reader, 1);
+        reader.stop();
+
+        let writer = rig.pod(&volume, 0, kind).start();
+        assert!(writer.mebibytes() > 500);
+        check(&writer, 1);
+        writer.stop();
+    }
+    rig.check_nothing_is_left();
+}
+
+#[test]
 fn a_volume_that_holds_anything_is_never_formatted() {
     let rig = Rig::up();
     let is_refused = |volume, kind| {

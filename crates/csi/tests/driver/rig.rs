@@ -151,7 +151,11 @@ impl Rig {
                 .args(["node", "--run-dir"])
                 .arg(self.cluster.path(plugin)),
         };
-        command.args(["--api", &url, "--socket"]).arg(&socket);
+        command.args(["--api", &url]);
+        match plugin {
+            "node-1" => command.env("CSI_ENDPOINT", format!("unix://{}", socket.display())),
+            _ => command.arg("--socket").arg(&socket),
+        };
         command.arg("--ca-file").arg(certificate);
         command
             .arg("--token-file")
@@ -189,6 +193,23 @@ impl Rig {
         assert_eq!(volume.capacity_bytes as u64, mebibytes * MIB);
         assert!(volume.volume_context.is_empty());
         Ok(volume.volume_id)
+    }
+
+    /// Makes an empty volume for a file system. Returns its ID, and its size in MiB.
+    pub fn create_for(&self, kind: &str, mebibytes: u64) -> (String, u64) {
+        let request = CreateVolumeRequest {
+            name: format!("for-{kind}"),
+            capacity_range: range(mebibytes),
+            volume_capabilities: Vec::from_iter(capability(kind, Mode::SingleNodeWriter)),
+            ..Default::default()
+        };
+        let response = call!(
+            self.socket("controller"),
+            ControllerClient.create_volume,
+            request
+        );
+        let volume = response.unwrap().volume.unwrap();
+        (volume.volume_id, volume.capacity_bytes as u64 / MIB)
     }
 
     pub fn delete(&self, volume: &str) -> Result<()> {
