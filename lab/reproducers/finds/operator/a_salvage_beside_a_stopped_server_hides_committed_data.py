@@ -23,18 +23,16 @@ def play():
         assert not Nbd(c.volume("v", "16M")).write(0, OLD * 8)
         c.sh("volume", "detach", "v")
         c.wait_ok()
-        uri = c.attach("v")
-        assert not Nbd(uri).write(15 * M, NEW[:4096])
-        c.wait_ok()
+        uri = c.attach_unchanged("v")
 
         c.kill("s5")
         c.wait(lambda: "missing from the log" in c.sh("status", check=False))
         c.add_server(6, "r5")
         c.wait(lambda: "missing from the log" not in c.sh("status", check=False), 90)
         assert not c.server("s6")["groups"]
-        assert not Nbd(uri).write(0, NEW)
+        c.die_before_commit(uri, 0, NEW)
 
-        for name in "g0", *BLANK:
+        for name in BLANK:
             c.kill(name)
         for name in BLANK:
             shutil.rmtree(f"{c.d}/disk{name[1:]}")

@@ -4,12 +4,14 @@
 2. The gateway dies, and s0 and s1 lose their disks. The admin salvages the volume.
 3. 40 s later s5 is back, intact. Each MiB must read as the last write, or as the committed data that four servers have.
 
+All six servers must have the committed data and its index. What is committed while s5 is down has three columns left.
+
 With `control` s5 is back before the salvage.
 """
 
 import time
 
-from rig import M, Nbd, say
+from rig import M, say
 from salvage_kit import IS_CONTROL, NEW, OLD, SERVERS, Site, main, read
 
 BLANK = SERVERS[:2]
@@ -17,14 +19,15 @@ BLANK = SERVERS[:2]
 
 def play():
     with Site() as c:
-        uri = c.volume_with_old_data(8)
+        c.commit_old_data(8)
+        uri = c.attach_unchanged("v")
         c.kill("s5")
         c.wait(lambda: "missing from the log" in c.sh("status", check=False))
         c.add_server(6, "r5")
         c.wait(lambda: "missing from the log" not in c.sh("status", check=False), 90)
         assert not c.server("s6")["groups"]
-        assert not Nbd(uri).write(0, NEW)
-        for name in "g0", *BLANK:
+        c.die_before_commit(uri, 0, NEW)
+        for name in BLANK:
             c.kill(name)
         c.start_without_disks(BLANK)
 
@@ -45,6 +48,10 @@ def play():
             if not set(data) <= {OLD[0], NEW[0]}:
                 say(c.sh("status", check=False))
                 return f"all servers are up, and after the salvage a read of committed blocks gives {data[:30]}"
+        # A short segment may be read from one column, though too few are left to rebuild it.
+        status = c.sh("status", "--wait-ok", 60, check=False)
+        if "health:   ok" not in status:
+            return f"all servers are up, and after the salvage the health stays so: {status}"
 
 
 main(play)

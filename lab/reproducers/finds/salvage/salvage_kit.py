@@ -70,11 +70,15 @@ class Site(Cluster):
         self.sh("manager", "restore", f"{self.d}/backup", "--config", self.config("manager"))
         self.start("manager")
 
-    def volume_with_old_data(self, mebibytes):
-        """Returns the URI of a volume v that has a holder, and begins with so much of OLD, which is committed."""
+    def commit_old_data(self, mebibytes: int) -> None:
+        """Leaves a detached volume v, which begins with so much of OLD."""
         assert not Nbd(self.volume("v", "16M")).write(0, OLD * mebibytes)
         self.sh("volume", "detach", "v")
         self.sh("status", "--wait-ok", 60)
+
+    def volume_with_old_data(self, mebibytes):
+        """Returns the URI of a volume v that has a holder, and begins with so much of OLD, which is committed."""
+        self.commit_old_data(mebibytes)
         uri = self.attach("v")
         assert not Nbd(uri).write(15 * M, NEW[:4096])
         self.sh("status", "--wait-ok", 60)

@@ -9,13 +9,12 @@ With `control` s5 goes down only after the write.
 
 import time
 
-from rig import Cluster, M, Nbd, say
+from rig import Cluster, M, say
 from standing_kit import (
     DISK_BYTES,
     IS_CONTROL,
     NEW,
     OLD,
-    attach,
     commit_old_data,
     main,
     read,
@@ -27,13 +26,13 @@ from standing_kit import (
 def play():
     with Cluster(capacity=[DISK_BYTES] * 6) as c:
         commit_old_data(c)
-        uri = attach(c)
+        uri = c.attach_unchanged("v")
         if not IS_CONTROL:
             c.kill("s5")
-        assert not Nbd(uri).write(0, NEW)
+        c.die_before_commit(uri, 0, NEW)
         time.sleep(1)
 
-        for name in "g0", "s0", "s1", *["s5"] * IS_CONTROL:
+        for name in "s0", "s1", *["s5"] * IS_CONTROL:
             c.kill(name)
         c.wait(lambda: len(c.servers_up()) == 3)
         for index in 0, 1:
