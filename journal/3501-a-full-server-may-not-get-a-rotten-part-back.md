@@ -1,6 +1,6 @@
 # A full server may not get a rotten part back
 
-**Open.** An independent test, by a model, found this with `lab/promises/strict.py --parts full --only forgetful`.
+**Fixed** in [3541](3541-a-restart-spent-a-full-servers-last-room.md). An independent test, by a model, found this with `lab/promises/strict.py --parts full --only forgetful`.
 
 The groups have written past a small server, so it lacks parts that it never had. It restarts on a rotten disk, and is scrubbed. It should then rebuild the damaged parts, for which it keeps their slots.
 In one run it still lacked one of its 216 sampled pieces after 150 s. No read was wrong, and all ended once the other servers answered. But that segment has one column fewer than it had, until the server gets room.
