@@ -11,7 +11,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use stonework_control::message::{AdminRequest, Reply};
-use stonework_control::{ApiSecret, BearerRequest, Refusal, RefusalKind, VolumeView};
+use stonework_control::{ApiSecret, BearerRequest, Cause, Refusal, RefusalKind, VolumeView};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -177,6 +177,7 @@ impl Caller {
 
     fn waits_after(&self, error: &Error) -> bool {
         (error.is(RefusalKind::Unconfirmed)
+            || error.cause() == Some(&Cause::Flattening)
             || error.is(RefusalKind::TooFast) && self.waits_for_rate)
             && self.arrived_at.elapsed() < self.patience
     }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use stonework_control::{Refusal, RefusalKind};
+use stonework_control::{Cause, Refusal, RefusalKind};
 
 use crate::model::{ErrorBody, Failure};
 
@@ -32,6 +32,13 @@ impl Error {
 
     pub(crate) fn is(&self, kind: RefusalKind) -> bool {
         matches!(self, Self::Refused(it) if it.kind == kind)
+    }
+
+    pub(crate) fn cause(&self) -> Option<&Cause> {
+        match self {
+            Self::Refused(refusal) => refusal.cause.as_ref(),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_done_already(&self) -> bool {
@@ -67,6 +74,7 @@ fn status_of(code: &str) -> StatusCode {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
+        let cause = self.cause().cloned();
         let (status, code, message, hint) = match self {
             Self::Refused(it) => {
                 let code = it.kind.code();
@@ -87,6 +95,8 @@ impl IntoResponse for Error {
             code: code.into(),
             message,
             hint,
+            cause: cause.as_ref().map(|it| it.code().into()),
+            hosts: cause.as_ref().map_or(&[][..], Cause::hosts).into(),
         };
 
         let mut response = (status, Json(ErrorBody { error })).into_response();

@@ -29,6 +29,14 @@ pub struct Failure {
     pub message: String,
     /// For people: what to do.
     pub hint: Option<String>,
+    /// For programs: what is in the way. With `in_use` it is `attached`, `other_writer`, `other_mode`,
+    /// `rolling_back`, `snapshot_pending`, `import_unfinished`, `has_volumes`, `host_limit`, `attachment_limit` or
+    /// `snapshot_limit`. With `unavailable` it may be `flattening`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<String>,
+    /// The hosts whose attachments are in the way.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -53,7 +53,7 @@ pub use key_file::{
 pub use new_cluster::NewClusterMark;
 pub use overview::{DatabaseSpace, GatewayLoad, Load, Overview, RequestRate};
 pub use recovery::Recovered;
-pub use refusal::{Failure, Refusal, RefusalKind};
+pub use refusal::{Cause, Failure, Refusal, RefusalKind};
 pub use release::{FIRST_FORMAT, Greeting, Mismatch, ReleaseStatus, Speaker, Switch};
 pub use revocation::Revocation;
 pub use revocation_list::Revocations;

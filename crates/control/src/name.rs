@@ -38,10 +38,44 @@ pub fn check_volume(name: &str) -> Result<(), Refusal> {
     }
 }
 
+/// The name here of a snapshot that another system has named. One that could not be used becomes its allowed
+/// characters and a hash of the whole, so that it is the same each time, and unlike any other.
+pub fn of_foreign_snapshot(name: &str) -> String {
+    if check("snapshot", name).is_ok() {
+        return name.into();
+    }
+    let kept = name.replace(
+        |it: char| !it.is_ascii_alphanumeric() && !"_.".contains(it),
+        "-",
+    );
+    let kept = kept.trim_start_matches(|it: char| !it.is_ascii_alphanumeric());
+    let hash = blake3::hash(name.as_bytes()).to_hex();
+    format!("{kept:.50}-{hash:.12}")
+        .trim_start_matches('-')
+        .into()
+}
+
 /// A name that a caller sent, made safe to repeat.
 pub fn quoted(name: &str) -> String {
     format!(
         "{:?}",
         name.chars().take(2 * MAX_NAME_BYTES).collect::<String>()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn foreign_names_become_valid_and_stay_distinct() {
+        let long = "x".repeat(100);
+        let names = ["a:b", "a b", "a-b", "_a", "", "ü", "@", &long, &long[1..]];
+        let own = BTreeSet::from(names.map(of_foreign_snapshot));
+        assert_eq!(own.len(), names.len());
+        own.iter().for_each(|it| check("snapshot", it).unwrap());
+        assert!(own.contains("a-b"));
+    }
 }

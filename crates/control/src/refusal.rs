@@ -76,6 +76,61 @@ impl RefusalKind {
     }
 }
 
+/// Tells apart the refusals of one kind that call for different reactions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    /// The volume or the snapshot is attached to these nodes.
+    Attached(Vec<String>),
+    /// These nodes write the volume.
+    OtherWriter(Vec<String>),
+    /// This node has the volume in another mode.
+    OtherMode(String),
+    /// A rollback of the volume waits for its servers.
+    RollingBack,
+    /// A snapshot of the volume is being taken.
+    SnapshotPending,
+    /// An import has left the volume half written.
+    ImportUnfinished,
+    /// The tenant has volumes.
+    HasVolumes,
+    /// The node has as many attachments as it can serve.
+    HostLimit,
+    /// The volume has as many attachments as one can.
+    AttachmentLimit,
+    /// The volume has as many snapshots as one can.
+    SnapshotLimit,
+    /// The manager has begun a flattening that must end first. Ask again.
+    Flattening,
+}
+
+impl Cause {
+    /// The word that programs outside Stonework match on. It never changes.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Attached(_) => "attached",
+            Self::OtherWriter(_) => "other_writer",
+            Self::OtherMode(_) => "other_mode",
+            Self::RollingBack => "rolling_back",
+            Self::SnapshotPending => "snapshot_pending",
+            Self::ImportUnfinished => "import_unfinished",
+            Self::HasVolumes => "has_volumes",
+            Self::HostLimit => "host_limit",
+            Self::AttachmentLimit => "attachment_limit",
+            Self::SnapshotLimit => "snapshot_limit",
+            Self::Flattening => "flattening",
+        }
+    }
+
+    /// The nodes whose attachments are in the way.
+    pub fn hosts(&self) -> &[String] {
+        match self {
+            Self::Attached(hosts) | Self::OtherWriter(hosts) => hosts,
+            Self::OtherMode(host) => std::slice::from_ref(host),
+            _ => &[],
+        }
+    }
+}
+
 /// Why the manager refuses, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refusal {
@@ -87,6 +142,8 @@ pub struct Refusal {
     pub hint: Option<String>,
     /// What the request asks for is true already, so a sender that repeats itself may go on.
     pub is_done_already: bool,
+    /// What is in the way, if the kind leaves that open.
+    pub cause: Option<Cause>,
 }
 
 impl Refusal {
@@ -97,6 +154,7 @@ impl Refusal {
             message: message.into(),
             hint: None,
             is_done_already: false,
+            cause: None,
         }
     }
 
@@ -104,6 +162,14 @@ impl Refusal {
     pub fn done_already(self) -> Self {
         Self {
             is_done_already: true,
+            ..self
+        }
+    }
+
+    /// Adds what is in the way.
+    pub fn because(self, cause: Cause) -> Self {
+        Self {
+            cause: Some(cause),
             ..self
         }
     }
@@ -139,6 +205,12 @@ pub struct Failure {
     pub hint: Option<String>,
     /// See [`Refusal::is_done_already`].
     pub done_already: bool,
+    /// See [`Cause::code`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<&'static str>,
+    /// See [`Cause::hosts`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
 }
 
 impl Failure {
@@ -150,6 +222,8 @@ impl Failure {
             message: parts.next().unwrap_or_default(),
             hint: parts.reduce(|first, next| format!("{first}; {next}")),
             done_already: false,
+            cause: None,
+            hosts: Vec::new(),
         }
     }
 }
@@ -157,6 +231,8 @@ impl Failure {
 impl From<&Error> for Failure {
     fn from(error: &Error) -> Self {
         Self {
+            cause: error.refusal_cause().map(Cause::code),
+            hosts: error.refusal_cause().map_or(&[][..], Cause::hosts).into(),
             done_already: matches!(error, Error::Refused(it) if it.is_done_already),
             ..Self::new(error.code(), &error.to_string())
         }

@@ -228,3 +228,8 @@ pub struct ScrubView {
     /// The pieces and records that they have found damaged since their last ordered scrub.
     pub damaged: u64,
 }
+
+impl Status {
+    /// What a note says of a server on which volumes may have to wait before they open.
+    pub const LOG_SHORTAGE: &str = "has little room for the logs of further volumes";
+}

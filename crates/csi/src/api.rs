@@ -255,6 +255,7 @@ fn status_of(
         code,
         message,
         hint,
+        ..
     }: Failure,
 ) -> Status {
     let code = match code.as_str() {

@@ -7,8 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use stonework_control::{Attachment, ManagerAddress};
 
+use crate::Config;
 use crate::sockets::Sockets;
 
 const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC
@@ -25,6 +28,34 @@ pub(crate) const GUEST_SUFFIX: &str = "-guest";
 pub fn guest_uri(uri: &str) -> String {
     let (start, query) = uri.split_at(uri.find('?').unwrap_or(uri.len()));
     format!("{start}{GUEST_SUFFIX}{query}")
+}
+
+/// What a gateway that requires TLS tells its clients of that.
+pub(crate) struct RequiredTls {
+    /// A name in its certificate. QEMU insists on checking one, and a Unix socket has none of its own.
+    hostname: Option<String>,
+}
+
+impl RequiredTls {
+    pub fn of(config: &Config) -> Option<Self> {
+        let tls = config.tls.as_ref().filter(|_| config.requires_tls())?;
+        let hostname = || {
+            let der = CertificateDer::from_pem_file(&tls.certificate_file).ok()?;
+            let certificate = webpki::EndEntityCert::try_from(&der).ok()?;
+            let name = certificate.valid_dns_names().next();
+            let own = [config.manager.facing_ip(), Some(Ipv4Addr::LOCALHOST.into())];
+            let is_named = |&ip: &IpAddr| {
+                certificate
+                    .verify_is_valid_for_subject_name(&ip.into())
+                    .is_ok()
+            };
+            let address = || own.into_iter().flatten().find(is_named);
+            (name.map(|it| it.replace('*', "nbd"))).or_else(|| Some(address()?.to_string()))
+        };
+        Some(Self {
+            hostname: hostname(),
+        })
+    }
 }
 
 /// Where clients are sent. A gateway that listens in several ways prefers the first of these.
@@ -61,12 +92,14 @@ impl Address {
     }
 
     /// The attachment's URI. There is none while the attachment's own socket is missing.
-    pub fn uri(&self, listed: &Attachment, requires_tls: bool) -> Option<String> {
-        let scheme = if requires_tls { "nbds" } else { "nbd" };
+    pub fn uri(&self, listed: &Attachment, tls: Option<&RequiredTls>) -> Option<String> {
+        let scheme = if tls.is_some() { "nbds" } else { "nbd" };
+        let hostname = tls.and_then(|it| it.hostname.as_ref());
+        let hostname = hostname.map_or(String::new(), |it| format!("tls-hostname={it}&"));
         let export = listed.capability.export_name();
         let unix = |path: &Path| {
             format!(
-                "{scheme}+unix:///{export}?socket={}",
+                "{scheme}+unix:///{export}?{hostname}socket={}",
                 percent_encode(path.as_os_str().as_bytes(), ESCAPED_IN_PATHS)
             )
         };

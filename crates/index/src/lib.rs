@@ -56,7 +56,7 @@ pub use cache::PageCache;
 pub use census_memory::CensusMemory;
 pub use difference::Difference;
 pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
-pub use root::Hints;
+pub use root::{Hints, read_alike};
 pub use stamps::{Fate, Stamp};
 
 /// What a run of the volume's blocks holds.

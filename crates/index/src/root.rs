@@ -84,6 +84,15 @@ impl Hints {
     }
 }
 
+/// Whether two commits of a volume are sure to read alike. Their roots may still differ in the hints.
+pub fn read_alike(volume: VolumeId, first: &View, second: &View) -> bool {
+    let tree = |view: &View| {
+        let root = Root::of(volume, view);
+        (root.blocks, root.top, view.size_bytes, view.inherits)
+    };
+    first.catalogs == second.catalogs && tree(first) == tree(second)
+}
+
 impl Root {
     /// The root of a commit. If it is malformed, every block that the volume then had is invalid.
     pub fn of(volume: VolumeId, view: &View) -> Self {

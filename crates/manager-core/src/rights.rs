@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, Reply, Request, Response, Stamp};
 use stonework_control::{
-    Allowance, BearerRequest, NodeView, Placement, Refusal, RefusalKind, Role, Scope, Selection,
-    Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, TenantView, VolumeView, tenant_of,
+    Allowance, BearerRequest, Cause, NodeView, Placement, Refusal, RefusalKind, Role, Scope,
+    Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, VolumeView, tenant_of,
 };
 use stonework_map::Limits;
 use stonework_mutant::mutant;
@@ -88,7 +88,8 @@ impl Rights {
             Scope::Host { host } => permit_host(registry, host, is_repeated, &mut request),
             Scope::Tenant { tenant } => TenantRights {
                 registry,
-                tenant: &tenancy::view(registry, tenant)?,
+                tenant,
+                allowance: registry.allowance(tenant)?,
                 is_repeated,
             }
             .permit(&mut request),
@@ -261,7 +262,8 @@ fn permit_host(
 
 struct TenantRights<'a> {
     registry: &'a Registry,
-    tenant: &'a TenantView,
+    tenant: &'a str,
+    allowance: &'a Allowance,
     /// The request has been applied before, and was charged then.
     is_repeated: bool,
 }
@@ -270,7 +272,7 @@ impl TenantRights<'_> {
     /// The patterns name every field, so that a new field does not compile until it is judged here.
     fn permit(&self, request: &mut AdminRequest) -> Result<(), Refusal> {
         use AdminRequest::*;
-        let (registry, tenant) = (self.registry, &self.tenant.name);
+        let (registry, tenant) = (self.registry, self.tenant);
         // A lost manager may have given such a volume to another tenant.
         if (registry.volumes_of(Some(tenant), None)).any(|id| registry.doubts_name(id))
             && !mutant!(tenant_trusts_names)
@@ -363,7 +365,7 @@ impl TenantRights<'_> {
     }
 
     fn check_own(&self, name: &str) -> Result<(), Refusal> {
-        let tenant = &self.tenant.name;
+        let tenant = self.tenant;
         if tenant_of(name) == Some(tenant) {
             return Ok(());
         }
@@ -381,7 +383,7 @@ impl TenantRights<'_> {
     }
 
     fn check_host(&self, host: &String) -> Result<(), Refusal> {
-        let is_allowed = match &self.tenant.allowance.hosts[..] {
+        let is_allowed = match &self.allowance.hosts[..] {
             [] => (self.registry.nodes.get(host)).is_some_and(|it| it.role == Role::Gateway),
             hosts => hosts.contains(host),
         };
@@ -390,8 +392,8 @@ impl TenantRights<'_> {
 
     /// A gateway serves only so many attachments, and that of a snapshot takes a place as any other does.
     fn check_attachments(&self, volume: &str, host: &str) -> Result<(), Refusal> {
-        let (registry, tenant) = (self.registry, &self.tenant.name);
-        let max_volumes = self.tenant.allowance.max_volumes;
+        let (registry, tenant) = (self.registry, self.tenant);
+        let max_volumes = self.allowance.max_volumes;
         let attached = registry.attachments_of(host).map_err(screen_refusal)?;
         let own = (attached.iter())
             .map(|id| &registry.volumes[&registry.attachments[id].volume])
@@ -407,7 +409,7 @@ impl TenantRights<'_> {
 
     /// Judges a new volume, and gives it the tenant's rate limits.
     fn admit(&self, name: &str, size_bytes: u64, placement: &mut Placement) -> Result<(), Refusal> {
-        let allowance = &self.tenant.allowance;
+        let allowance = self.allowance;
         let Placement {
             near,
             grow_to_bytes,
@@ -437,16 +439,15 @@ impl TenantRights<'_> {
     }
 
     fn check_quota(&self, added_bytes: u64, added_volumes: u64) -> Result<(), Refusal> {
-        let TenantView {
-            name, allowance, ..
-        } = self.tenant;
-        let left_bytes = (allowance.quota_bytes).saturating_sub(self.tenant.charged_bytes);
+        let (name, allowance) = (self.tenant, self.allowance);
+        let (charged_bytes, volumes) = tenancy::charge(self.registry, name);
+        let left_bytes = (allowance.quota_bytes).saturating_sub(charged_bytes);
         let message = if self.is_repeated {
             return Ok(());
         } else if added_bytes > left_bytes {
             let [added, left, quota] = [added_bytes, left_bytes, allowance.quota_bytes].map(Size);
             format!("this needs {added}, and {name} has {left} left of its quota of {quota}")
-        } else if added_volumes > allowance.max_volumes.saturating_sub(self.tenant.volumes) {
+        } else if added_volumes > allowance.max_volumes.saturating_sub(volumes) {
             format!("{name} may have {} volumes", allowance.max_volumes)
         } else {
             return Ok(());
@@ -510,7 +511,10 @@ fn screen_refusal(refusal: Refusal) -> Refusal {
     use RefusalKind::*;
     let message = match refusal.kind {
         Invalid | NotFound | Exists => &refusal.message,
-        InUse => "attachments or snapshots are in the way, or there is no room for more of them",
+        // The number would tell of other tenants' volumes.
+        _ if refusal.cause == Some(Cause::HostLimit) => "the host can serve no more volumes",
+        _ if refusal.cause.is_some() => &refusal.message,
+        InUse => "something that this token may not see is in the way",
         NoPlacement => "the cluster has no room for this",
         Overtaken => "another request has changed the same thing",
         Unconfirmed => "too few servers have confirmed a change so far",

@@ -21,7 +21,7 @@ pub struct Ancestry {
 }
 
 impl Ancestry {
-    /// The most ancestors of one volume.
+    /// A volume with so many ancestors is flattened before it gets a snapshot, so no clone of that has more.
     pub const MAX_DEPTH: usize = 16;
 
     /// The [`flattened_blocks`](crate::Commit::flattened_blocks) of a commit that inherits nothing.

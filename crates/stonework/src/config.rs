@@ -1,12 +1,15 @@
 //! `stonework config check`: finds the mistakes in a configuration file before a restart does.
 
+use std::ffi::CString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
+use nix::unistd::{Gid, ROOT, Uid, User, getgroups, initgroups, setegid, seteuid, setgroups};
 use serde::Serialize;
 use serde_json::{Value, json};
-use stonework_control::{NodeConfig, load_key, read_toml};
+use stonework_control::{NodeConfig, beside, load_key, read_toml};
 
 use crate::output::{self, say};
 
@@ -50,13 +53,43 @@ pub fn run(Arguments { command, json }: Arguments) -> Result<()> {
     for file in &files {
         let role = role.map_or_else(|| Role::of(file), Ok)?;
         let (shown, owner) = (file.display().to_string(), role.owner());
-        let settings = (role.check(file)).with_context(|| format!("{owner} cannot use {shown}"))?;
+        let account = account_of(file)?;
+        let owner = match &account {
+            Some(user) => format!("{owner} that runs as {}", user.name),
+            None => owner.into(),
+        };
+        let settings = (as_user(account.as_ref(), || role.check(file)))
+            .with_context(|| format!("{owner} cannot use {shown}"))?;
         if !json {
             say!("{shown} is valid for {owner}");
         }
         checked.push(json!({ "file": shown, "role": role, "settings": settings }));
     }
     if json { output::json(&checked) } else { Ok(()) }
+}
+
+/// Root can read files that the node cannot. A node runs as the owner of its key, so root checks as that.
+fn account_of(file: &Path) -> Result<Option<User>> {
+    let table: toml::Table = read_toml(file)?;
+    let key_file = table.get("key_file").and_then(|it| it.as_str());
+    let metadata = key_file.and_then(|it| beside(file, it.as_ref()).metadata().ok());
+    match metadata.map(|it| Uid::from_raw(it.uid())) {
+        Some(owner) if Uid::effective().is_root() && !owner.is_root() => Ok(User::from_uid(owner)?),
+        _ => Ok(None),
+    }
+}
+
+fn as_user<T>(user: Option<&User>, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Some(user) = user else { return work() };
+    let (group, groups) = (Gid::effective(), getgroups()?);
+    initgroups(&CString::new(user.name.as_str())?, user.gid)?;
+    setegid(user.gid)?;
+    seteuid(user.uid)?;
+    let outcome = work();
+    seteuid(ROOT)?;
+    setegid(group)?;
+    setgroups(&groups)?;
+    outcome
 }
 
 impl Role {

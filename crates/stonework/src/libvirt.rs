@@ -25,6 +25,7 @@ pub fn disk(uri: &str, access: Access, target: &str) -> Result<String> {
         .ok()
         .context("the gateway's URI is malformed")?;
     let host = host_attributes(uri)?;
+    let tls_hostname = parameter(uri, "tls-hostname");
     let export = uri.path_str().trim_start_matches('/');
 
     let mut driver = vec![
@@ -48,6 +49,7 @@ pub fn disk(uri: &str, access: Access, target: &str) -> Result<String> {
                         .starts_with("nbds")
                         .then_some(("tls", "yes")),
                 )
+                .with_attributes(tls_hostname.as_deref().map(|it| ("tlsHostname", it)))
                 .write_inner_content(|xml| {
                     let host = Vec::from_iter(host.iter().map(|(key, value)| (*key, &**value)));
                     write_leaf(xml, "host", &host)?;
@@ -73,15 +75,24 @@ fn write_leaf(
     element.write_empty().map(drop)
 }
 
+/// A value in the URI's query, unless XML could not carry it.
+fn parameter(uri: &UriStr, name: &str) -> Option<String> {
+    let mut pairs = uri
+        .query_str()?
+        .split('&')
+        .filter_map(|it| it.split_once('='));
+    let value = percent_decode_str(pairs.find(|it| it.0 == name)?.1).decode_utf8();
+    (value.ok().map(String::from)).filter(|it| !it.contains(char::is_control))
+}
+
 fn host_attributes(uri: &UriStr) -> Result<[(&'static str, String); 2]> {
-    let socket = uri.query_str().and_then(|it| it.strip_prefix("socket="));
-    let socket = socket.and_then(|it| percent_decode_str(it).decode_utf8().ok());
+    let socket = parameter(uri, "socket");
     let address = uri
         .authority_components()
         .and_then(|it| Some((it.host(), it.port()?)));
     Ok(match (uri.scheme_str(), socket, address) {
-        ("nbd+unix" | "nbds+unix", Some(path), _) if !path.contains(char::is_control) => {
-            [("transport", "unix".into()), ("socket", path.into())]
+        ("nbd+unix" | "nbds+unix", Some(path), _) => {
+            [("transport", "unix".into()), ("socket", path)]
         }
         ("nbd" | "nbds", _, Some((host, port))) => [
             ("name", host.trim_matches(['[', ']']).into()),
@@ -103,6 +114,11 @@ mod tests {
             ("nbd://10.0.0.1:9/e", Shared, "<shareable/>"),
             ("nbd://10.0.0.1:9/e", Shared, r#"error_policy="report""#),
             ("nbds://10.0.0.1:9/e", Exclusive, r#"name="e" tls="yes""#),
+            (
+                "nbds+unix:///e?tls-hostname=h.example&socket=/a",
+                Exclusive,
+                r#"tls="yes" tlsHostname="h.example""#,
+            ),
             ("nbd://[::1]:9/e", Exclusive, r#"name="::1" port="9""#),
             (
                 "nbd+unix:///e?socket=/a%20%2B%26%22/%3E%3Cb",

@@ -105,10 +105,11 @@ fn classify(error: &anyhow::Error) -> Failure {
         let refused = cause.downcast_ref::<Refusal>().cloned().map(Error::from);
         refused.as_ref().or(cause.downcast_ref()).map(Failure::from)
     });
-    let (code, done_already) = cause.map_or(("failed", false), |it| (it.code, it.done_already));
+    let Failure { message, hint, .. } = Failure::new("", &describe(error));
     Failure {
-        done_already,
-        ..Failure::new(code, &describe(error))
+        message,
+        hint,
+        ..cause.unwrap_or_else(|| Failure::new("failed", ""))
     }
 }
 

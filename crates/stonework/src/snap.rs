@@ -1,18 +1,18 @@
 //! `stonework snap`: takes, lists and deletes snapshots.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
-use stonework_control::{Size, SnapshotName, SnapshotState, SnapshotView};
+use stonework_control::{Cause, Error, Size, SnapshotName, SnapshotState, SnapshotView};
 
 use crate::admin::Admin;
 use crate::clones;
 use crate::output::{say, table};
 use crate::prompt::Prompt;
-use crate::volume::await_confirmation;
+use crate::volume::{ask_patiently, await_confirmation};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -69,7 +69,7 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
     crate::subject::keep_to(&mut manager, volume)?;
     match command {
         Command::Create { name, wait } => {
-            let mut snapshot = manager.create_snapshot(&name)?;
+            let mut snapshot = after_flattening(wait, || manager.create_snapshot(&name))?;
             await_confirmation(wait, || {
                 manager.check_snapshot(&snapshot).map(|it| snapshot = it)
             })?;
@@ -98,6 +98,17 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             admin.print(&deleted, |_| say!("deleted {name}"))
         }
     }
+}
+
+/// Repeats a request for a snapshot, while there is time, for as long as it waits for a flattening.
+pub fn after_flattening<T>(
+    wait_seconds: u64,
+    mut ask: impl FnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    ask_patiently(Instant::now(), wait_seconds, || match ask() {
+        Err(error) if error.refusal_cause() == Some(&Cause::Flattening) => Err(error),
+        outcome => Ok(outcome),
+    })?
 }
 
 fn row(snapshot: &SnapshotView) -> [String; 5] {

@@ -10,7 +10,7 @@ use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
     AttachmentView, CodeChoice, Error, ManagerClient, NewSize, NodeView, Placement, Refusal,
-    RefusalKind, Role, ShutOut, Size, VolumeSpec, VolumeView, Waiting,
+    RefusalKind, Role, ShutOut, Size, Status, VolumeSpec, VolumeView, Waiting,
 };
 use stonework_gateway::guest_uri;
 use stonework_map::{Access, Code, Limits};
@@ -269,7 +269,7 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
                 .context("a block size is 4K, 8K, 16K, 32K or 64K")?;
             let spec = VolumeSpec {
                 name,
-                size_bytes: size.0,
+                size_bytes: whole_blocks(size, block_bytes),
                 block_bytes,
                 code: code.unwrap_or_default(),
             };
@@ -309,9 +309,11 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             reconnect,
             wait,
         } => {
+            let block_bytes = manager.show_volume(&name)?.block_bytes;
+            let bytes = |size| whole_blocks(size, block_bytes);
             let volume = match size {
-                NewSize::Exactly(size) => manager.resize_volume(&name, size.0, force)?,
-                NewSize::LargerBy(size) => manager.grow_volume(&name, size.0, force)?,
+                NewSize::Exactly(size) => manager.resize_volume(&name, bytes(size), force)?,
+                NewSize::LargerBy(size) => manager.grow_volume(&name, bytes(size), force)?,
             };
             manager.keep_to(&volume);
             let mut finish = || {
@@ -367,6 +369,12 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             admin.print(&volume, |_| say!("detached {name}"))
         }
     }
+}
+
+/// Rounds a size up. A small one probably lacks its unit, so it is left for the manager to refuse.
+pub fn whole_blocks(Size(bytes): Size, block_bytes: u32) -> u64 {
+    let rounded = bytes.checked_next_multiple_of(block_bytes.into());
+    rounded.filter(|_| bytes >= 1 << 20).unwrap_or(bytes)
 }
 
 /// Asks nothing about a volume that has never been opened, or whose deletion will be refused.
@@ -632,6 +640,7 @@ fn attach(
             });
         }
         if started.elapsed().as_secs() >= wait {
+            let obstacles = obstacles_to_opening(manager, &node);
             let is_undone =
                 undo_after.is_some_and(|it| manager.undo_attach(&name, &node, it).is_ok());
             let (kind, outcome) = match is_undone {
@@ -642,13 +651,29 @@ fn attach(
                 ),
             };
             let message = format!("{node} has not begun to serve {name} in {wait} s, {outcome}");
-            bail!(Refusal::new(kind, message).hint(
-                "check that it runs (`stonework node list`), its log, and `stonework status`"
-            ));
+            bail!(match obstacles {
+                Some(said) => Refusal::new(kind, format!("{message}; it runs, but {said}"))
+                    .hint("see `stonework status`"),
+                None => Refusal::new(kind, message).hint(
+                    "check that it runs (`stonework node list`), its log, and `stonework status`"
+                ),
+            });
         }
         pause_before_asking_again(started);
         volume = ask_patiently(started, wait, || manager.show_volume(&name))?;
     }
+}
+
+/// What the status has to say, if the gateway is up and so not itself to blame.
+fn obstacles_to_opening(manager: &mut ManagerClient, gateway: &str) -> Option<String> {
+    let nodes = manager.list_nodes().ok()?;
+    nodes.iter().find(|it| it.name == gateway && it.up)?;
+    let status = manager.status().ok()?;
+    let shortages = status
+        .notes
+        .into_iter()
+        .filter(|it| it.contains(Status::LOG_SHORTAGE));
+    shortages.chain(status.reasons).next()
 }
 
 fn only_gateway(gateways: &[NodeView]) -> Result<String> {

@@ -44,7 +44,7 @@ pub use space::garbage::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_blocks, live_parts,
     settled_quota_parts,
 };
-pub use stonework_index::{CensusMemory, Difference, rewrite_parts};
+pub use stonework_index::{CensusMemory, Difference, read_alike, rewrite_parts};
 pub use stonework_segment::ImageCache;
 pub use tuning::Tuning;
 pub use writing::entry::{Body, History, Payload, Placed};

@@ -66,6 +66,14 @@ impl Error {
         }
     }
 
+    /// What is in the way, if the manager has said that.
+    pub fn refusal_cause(&self) -> Option<&crate::Cause> {
+        match self {
+            Self::Refused(refusal) => refusal.cause.as_ref(),
+            _ => None,
+        }
+    }
+
     /// A [refusal's code](RefusalKind::code), or `unreachable` or `release_mismatch`, or else `failed`.
     pub fn code(&self) -> &'static str {
         match self {

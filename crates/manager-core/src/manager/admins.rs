@@ -352,7 +352,7 @@ impl Manager {
         let id = self.registry.find_server(name)?;
         if !force && self.registry.groups_of(id).next().is_none() {
             let behind = servers::nodes_with_old_records(
-                &self.registry,
+                &mut self.registry,
                 &self.watchers,
                 &mut self.upkeep,
                 id,

@@ -32,6 +32,11 @@ impl Registry {
             || !pin.view.catalogs.iter().all(has_agreed)
     }
 
+    /// The volumes that the state knows to inherit from this pin.
+    pub(crate) fn count_heirs(&self, volume: VolumeId, pin: PinId) -> usize {
+        self.heir_counts.get(&(volume, pin)).copied().unwrap_or(0)
+    }
+
     /// Whether each of the clone's ancestors has a group in which more than `faults` times f members pass
     /// the test.
     pub(crate) fn has_witnesses(

@@ -117,6 +117,8 @@ pub struct Registry {
     /// The volumes whose garbage is to be cleaned away. A new manager finds that out for itself.
     wanted_cleanings: BTreeSet<VolumeId>,
     loan_demands: BTreeMap<VolumeId, stonework_map::LoanDemand>,
+    /// The revisions that the readers of snapshots must have before a server is removed.
+    awaited_revisions: BTreeMap<VolumeId, u64>,
     /// How many volumes inherit from each pin, if any do.
     heir_counts: BTreeMap<(VolumeId, PinId), usize>,
     /// The same for the clones that are not deleted, by their tenant or the empty name.
@@ -191,6 +193,7 @@ impl Registry {
             wanted_cleanings: BTreeSet::new(),
             loan_demands: BTreeMap::new(),
             entropy: [0; 32],
+            awaited_revisions: BTreeMap::new(),
             heir_counts: BTreeMap::new(),
             tenants_heirs: BTreeMap::new(),
             agreeing_servers: BTreeSet::new(),

@@ -4,7 +4,7 @@
 //! it with the record. Its deletion takes the pin's name away, and the pin goes once nothing else needs it.
 
 use stonework_control::{
-    Refusal, RefusalKind, Role, SnapshotName, SnapshotOrigin, is_temporary_snapshot_name,
+    Cause, Refusal, RefusalKind, Role, SnapshotName, SnapshotOrigin, is_temporary_snapshot_name,
     is_unfinished_import, temporary_snapshot_name,
 };
 use stonework_ledger::next;
@@ -40,6 +40,30 @@ impl Registry {
     ) -> Result<(VolumeId, Option<PinId>), Refusal> {
         self.find_volume_to_change(names::volume_of(name))?;
         self.find_subject(name)
+    }
+
+    /// Changes whenever a snapshot's reader needs new credentials. Each reader fetches and checks the whole record,
+    /// and one host may read hundreds of a volume's snapshots. So commits and later snapshots are no news.
+    pub(crate) fn news_of_snapshot(&self, id: VolumeId, pin: PinId) -> u64 {
+        let volume = self.volume(id);
+        let groups = Vec::from_iter(volume.groups().into_iter().map(|it| self.group(it)));
+        let servers = groups.iter().flat_map(|it| super::sources(it));
+        let relocations: u64 = (servers.filter_map(|it| self.servers.get(&it)))
+            .map(|it| it.relocations)
+            .sum();
+        let awaited = self.awaited_revisions.get(&id).copied().unwrap_or(0);
+        super::volumes::digest(&(
+            (self.meta.term, volume.limits, volume.grants.epoch),
+            volume.snapshots().take_while(|it| it.id != pin).count(),
+            Vec::from_iter(groups.iter().map(|it| it.revision)),
+            relocations,
+            volume.revision.min(awaited),
+        ))
+    }
+
+    /// Has the readers of the volume's snapshots follow its records up to this one.
+    pub(crate) fn await_revision(&mut self, id: VolumeId, revision: u64) {
+        self.awaited_revisions.insert(id, revision);
     }
 
     /// The names of the volume's snapshots, also of those that are pending or being deleted.
@@ -102,7 +126,7 @@ impl Registry {
         };
         let name = &self.volumes[&volume].name;
         let message = format!("an import into {name} has not finished");
-        Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+        Err(Refusal::new(RefusalKind::InUse, message).because(Cause::ImportUnfinished).hint(format!(
             "if it has failed or was killed, import again with --overwrite; or go back to what it began \
              with: `stonework snap rollback {name}@{mark}`, then `stonework snap rm {name}@{mark}`"
         )))

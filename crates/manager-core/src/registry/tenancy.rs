@@ -1,7 +1,7 @@
 //! The registry's tenants and API tokens.
 
 use stonework_control::{Allowance, Refusal, Selection, TENANT_SEPARATOR, tenant_of};
-use stonework_map::VolumeId;
+use stonework_map::{Limits, VolumeId};
 
 use super::{ApiTokenEntry, Registry};
 use crate::names;
@@ -9,6 +9,12 @@ use crate::names;
 impl Registry {
     pub(crate) fn allowance(&self, tenant: &str) -> Result<&Allowance, Refusal> {
         (self.tenants.get(tenant)).ok_or_else(|| names::not_found("tenant", tenant))
+    }
+
+    /// The rate limits of the tenant, if any, to whom a volume of this name belongs.
+    pub(crate) fn tenants_limits(&self, volume: &str) -> Limits {
+        let allowance = tenant_of(volume).and_then(|it| self.tenants.get(it));
+        allowance.map(|it| it.limits).unwrap_or_default()
     }
 
     pub(crate) fn put_tenant(&mut self, name: String, allowance: Allowance) {

@@ -151,8 +151,7 @@ impl Registry {
             groups,
             relocations,
         );
-        let hash = blake3::hash(&borsh::to_vec(&news).expect("writing to memory cannot fail"));
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        digest(&news)
     }
 
     /// Whether one of the volume's groups has an epoch that its record does not name yet.
@@ -422,4 +421,9 @@ impl Registry {
             }
         }
     }
+}
+
+pub(super) fn digest(news: &impl borsh::BorshSerialize) -> u64 {
+    let hash = blake3::hash(&borsh::to_vec(news).expect("writing to memory cannot fail"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

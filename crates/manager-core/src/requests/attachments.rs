@@ -4,9 +4,12 @@
 //! volume to a node, which gives that node the right to petition for it. The end of an attachment is
 //! recorded before any other petition is heard.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use stonework_control::{Attachment, AttachmentId, Attachments, Proof, Refusal, RefusalKind, Role};
+use stonework_control::{
+    Attachment, AttachmentId, Attachments, Cause, Proof, Refusal, RefusalKind, Role,
+};
 use stonework_map::{Access, Petition, VolumeId};
 use stonework_mutant::mutant;
 
@@ -82,6 +85,7 @@ pub(crate) fn attach(
         Some((_, Kind::Plain(Access::Exclusive))) if kind == Kind::Standby => {
             return Err(
                 Refusal::new(RefusalKind::InUse, format!("{node} already holds {name}"))
+                    .because(Cause::OtherMode(node))
                     .hint("name the node that the guest is to move to"),
             );
         }
@@ -90,13 +94,15 @@ pub(crate) fn attach(
 
     let rivals = snapshot.map_or_else(|| rivals(registry, volume, &node, kind), |_| Vec::new());
     if !force && !rivals.is_empty() {
-        let nodes = names::list(
+        let hosts = Vec::from_iter(
             rivals
                 .iter()
-                .map(|id| registry.attachments[id].node.as_str()),
+                .map(|id| registry.attachments[id].node.clone()),
         );
+        let nodes = names::list(hosts.iter().map(String::as_str));
         let message = format!("{name} is attached for writing to {nodes}");
-        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+        let refusal = Refusal::new(RefusalKind::InUse, message).because(Cause::OtherWriter(hosts));
+        return Err(refusal.hint(format!(
             "run `stonework volume detach {name} --node NODE` first, or take it over with --force"
         )));
     }
@@ -110,21 +116,31 @@ pub(crate) fn attach(
             "{name} is attached to {node} in another mode, and a change would cut off whoever uses \
              it there"
         );
-        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+        let refusal = Refusal::new(RefusalKind::InUse, message);
+        return Err(refusal.because(Cause::OtherMode(node.clone())).hint(format!(
             "name another node, run `stonework volume detach {name} --node {node}` first, or use \
              --force"
         )));
     }
 
     let ended = Vec::from_iter(rivals.into_iter().chain(own.map(|(id, _)| id)));
-    if attached_to_node >= Attachments::MAX
-        || registry.all_attached(volume).count() - ended.len() >= MAX_ATTACHMENTS
-    {
+    let at_limit = |cause, message| {
+        let refusal = Refusal::new(RefusalKind::InUse, message);
+        Err(refusal.because(cause).hint("detach some first"))
+    };
+    if attached_to_node >= Attachments::MAX {
         let message = format!(
-            "a node takes {} volumes, and a volume {MAX_ATTACHMENTS} nodes",
+            "{node} has {} attachments, which is the most",
             Attachments::MAX
         );
-        return Err(Refusal::new(RefusalKind::InUse, message).hint("detach some first"));
+        return at_limit(Cause::HostLimit, message);
+    }
+    if registry.all_attached(volume).count() - ended.len() >= MAX_ATTACHMENTS {
+        let message = format!(
+            "{} and its snapshots have {MAX_ATTACHMENTS} attachments, which is the most",
+            names::volume_of(name)
+        );
+        return at_limit(Cause::AttachmentLimit, message);
     }
     // A standby may wait for a place, since the holder serves the guest meanwhile.
     if !ended.is_empty() || kind != Kind::Standby && watchers.max_volumes(&node).is_some() {
@@ -145,6 +161,20 @@ pub(crate) fn attach(
         Kind::Standby => AttachmentEntry::standby(volume, node),
     });
     Ok(volume)
+}
+
+/// Refuses, as "NAME is attached to NODES", unless there are no such attachments.
+pub(super) fn check_detached<'a>(
+    name: &str,
+    attachments: impl Iterator<Item = (AttachmentId, &'a AttachmentEntry)>,
+) -> Result<(), Refusal> {
+    let hosts = BTreeSet::from_iter(attachments.map(|(_, it)| it.node.clone()));
+    if hosts.is_empty() {
+        return Ok(());
+    }
+    let nodes = names::list(hosts.iter().map(String::as_str));
+    let refusal = Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}"));
+    Err(refusal.because(Cause::Attached(hosts.into_iter().collect())))
 }
 
 /// Whether the later of two attachments of a volume could not have been made beside the earlier.
@@ -220,11 +250,13 @@ fn check_will_serve(
                 "{node} has {ahead} volumes, and has not told this manager how many it can serve"
             );
             Err(Refusal::new(RefusalKind::InUse, message)
+                .because(Cause::HostLimit)
                 .hint("wait until `stonework node list` shows it as up, or name another node"))
         }
         Some(limit) if ahead >= limit => {
             let message = format!("{node} can serve only {limit} volumes, and has them");
             Err(Refusal::new(RefusalKind::InUse, message)
+                .because(Cause::HostLimit)
                 .hint("detach one, raise the gateway's `memory_bytes`, or name another node"))
         }
         _ => Ok(()),
@@ -316,9 +348,12 @@ pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
         is_standby,
         ..
     } = registry.attachments[&id];
-    // These make no commits, which would bring them the records.
-    let is_passive = is_standby || snapshot.is_some();
     let entry = &registry.volumes[&volume];
+    let news = match snapshot {
+        Some(pin) => registry.news_of_snapshot(volume, pin),
+        // A standby makes no commits, which would bring it the records.
+        None => registry.news(volume) ^ (u64::from(is_standby) * entry.record.revision),
+    };
     let mut attachment = Attachment {
         id,
         volume,
@@ -327,7 +362,7 @@ pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
         capability: registry.capability(id),
         access,
         is_standby,
-        news: registry.news(volume) ^ (u64::from(is_passive) * entry.record.revision),
+        news,
         size_bytes: snapshot.map_or(entry.record.size_bytes, |_| 0),
         reconnect_below_bytes: snapshot.map_or(entry.reconnect_below_bytes, |_| 0),
         is_unopened: snapshot.is_some()

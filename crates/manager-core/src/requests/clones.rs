@@ -1,11 +1,12 @@
 //! Cloning a snapshot, flattening a clone, and rolling a volume back.
 
 use stonework_control::message::{AdminRequest, Response};
-use stonework_control::{Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
+use stonework_control::{Cause, Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
 use stonework_ledger::next;
 use stonework_map::{Ancestry, Volume, VolumeId};
 
-use super::volumes;
+use super::attachments::check_detached;
+use super::{lineage, volumes};
 use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
@@ -26,7 +27,10 @@ pub(crate) fn create(
 ) -> Result<VolumeId, Refusal> {
     names::check_volume(&name)?;
     let parent_id = registry.find_volume_to_change(&source.volume)?;
-    let pin = registry.find_snapshot(&source).map(|it| it.1.clone());
+    let pin = registry
+        .find_snapshot(&source)
+        .map(|it| lineage::pin_to_inherit(registry, parent_id, it.1).clone());
+    let limits = placement.limits.or(registry.tenants_limits(&name));
     let parents_code = registry.volume(parent_id).code;
     let code = volumes::chosen_code(registry, planner, &placement, parents_code);
     // The snapshot by which a volume is cloned loses its name once the clone exists.
@@ -41,7 +45,7 @@ pub(crate) fn create(
         let (entry, taken) = (&registry.volumes[id], volumes::name_is_taken(&name));
         let origin = entry.record.ancestry.ancestors.last();
         let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
-            && entry.limits == placement.limits
+            && [placement.limits, limits].contains(&entry.limits)
             && volumes::has_code_as_asked(&entry.record, &placement, code)
             && volumes::is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
@@ -56,13 +60,11 @@ pub(crate) fn create(
         );
     }
 
-    let (parent, limits) = (
-        registry.volumes[&parent_id].record.clone(),
-        placement.limits,
-    );
+    let parent = registry.volumes[&parent_id].record.clone();
     let ancestors = next::ancestors_of(&parent, &pin);
-    if ancestors.len() > Ancestry::MAX_DEPTH {
-        let (volume, most) = (&source.volume, Ancestry::MAX_DEPTH);
+    // Earlier releases took snapshots at the greatest depth, and those must be restorable too.
+    if ancestors.len() > Ancestry::MAX_DEPTH + 1 {
+        let (volume, most) = (&source.volume, Ancestry::MAX_DEPTH + 1);
         let message = format!("{source} is a clone of clones {most} deep, which is the most");
         return Err(Refusal::new(RefusalKind::Invalid, message).hint(format!(
             "run `stonework volume flatten {volume}`, and clone a later snapshot"
@@ -91,6 +93,7 @@ pub(crate) fn create(
     });
     audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, encrypted = !is_plain, "cloned a snapshot");
     registry.create_volume(name, Volume { limits, ..first });
+    lineage::handle_new_clone(registry, id);
     Ok(id)
 }
 
@@ -148,16 +151,11 @@ pub(crate) fn roll_back(
 ) -> Result<VolumeId, Refusal> {
     let (volume, id) = (&name.volume, registry.find_volume_to_change(&name.volume)?);
     let pin = registry.find_snapshot(name)?.1.id;
-    let nodes = names::list(registry.attached(id).map(|(_, it)| it.node.as_str()));
-    if !nodes.is_empty() {
-        return Err(Refusal::new(
-            RefusalKind::InUse,
-            format!("{volume} is attached to {nodes}"),
-        )
-        .hint(format!(
+    check_detached(volume, registry.attached(id)).map_err(|it| {
+        it.hint(format!(
             "stop its guest, and run `stonework volume detach {volume}` first"
-        )));
-    }
+        ))
+    })?;
 
     let entry = &registry.volumes[&id];
     if entry.wanted_rollback == Some(pin) {
@@ -166,9 +164,11 @@ pub(crate) fn roll_back(
     check_not_rolling_back(registry, id)?;
     if entry.demanded_pins().next().is_some() {
         let message = format!("a snapshot of what {volume} holds now is still being taken");
-        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
-            "wait until `stonework snap ls {volume}` shows it as ready"
-        )));
+        return Err(Refusal::new(RefusalKind::InUse, message)
+            .because(Cause::SnapshotPending)
+            .hint(format!(
+                "wait until `stonework snap ls {volume}` shows it as ready"
+            )));
     }
     if would_strand_readers(registry, liveness, id) {
         let message = format!(
@@ -204,5 +204,7 @@ pub(crate) fn check_not_rolling_back(registry: &Registry, id: VolumeId) -> Resul
         return Ok(());
     }
     let message = format!("the rollback of {} waits for its servers", entry.name);
-    Err(Refusal::new(RefusalKind::InUse, message).hint("see `stonework status`"))
+    Err(Refusal::new(RefusalKind::InUse, message)
+        .because(Cause::RollingBack)
+        .hint("see `stonework status`"))
 }

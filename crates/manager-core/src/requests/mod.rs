@@ -9,6 +9,7 @@ pub(crate) mod attachments;
 pub(crate) mod clones;
 pub(crate) mod idempotency;
 pub(crate) mod keys;
+mod lineage;
 pub(crate) mod maintenance;
 pub(crate) mod nodes;
 pub(crate) mod reconnection;

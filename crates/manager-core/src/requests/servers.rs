@@ -140,7 +140,7 @@ pub(crate) fn remove(
 /// The nodes that may still take the server for a member. A client believes the members in its records,
 /// whoever has their keys by now, so a server is not removed before they have newer ones.
 pub(crate) fn nodes_with_old_records(
-    registry: &Registry,
+    registry: &mut Registry,
     watchers: &Watchers,
     upkeep: &mut Upkeep,
     leaver: ServerId,
@@ -149,7 +149,7 @@ pub(crate) fn nodes_with_old_records(
     let groups = groups.map(|&it| registry.volumes_in(it));
     let volumes = BTreeSet::from_iter(groups.clone().flat_map(|it| it.readers()));
 
-    let mut behind = BTreeSet::new();
+    let (mut behind, mut awaited) = (BTreeSet::new(), Vec::new());
     for volume in volumes.into_iter().map(|it| registry.volume(it)) {
         let mut needed = upkeep.answered_at(volume).max(volume.log.last_seated_at());
         if groups.clone().any(|it| it.heirs.contains(&volume.id))
@@ -159,7 +159,13 @@ pub(crate) fn nodes_with_old_records(
         }
         let attached = registry.all_attached(volume.id);
         let late = attached.filter(|(id, it)| !watchers.has_heard(&it.node, *id, needed));
-        behind.extend(late.map(|(_, it)| it.node.clone()));
+        for (_, attachment) in late {
+            behind.insert(attachment.node.clone());
+            awaited.push((volume.id, needed));
+        }
+    }
+    for (id, revision) in awaited {
+        registry.await_revision(id, revision);
     }
     behind
 }

@@ -1,8 +1,10 @@
 //! Asking for snapshots, and deleting them. Either is only a wish until a record has it.
 
 use stonework_control::{Refusal, RefusalKind, Role, SnapshotName, is_unfinished_import};
-use stonework_map::{Pin, VolumeId};
+use stonework_map::VolumeId;
 
+use super::attachments::check_detached;
+use super::lineage;
 use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::registry::Registry;
@@ -34,16 +36,6 @@ pub(crate) fn create(
     } else {
         registry.check_is_whole(volume)?;
     }
-    let entry = &registry.volumes[&volume];
-    if entry.record.pins.len() + entry.wanted_snapshots.len() >= Pin::MAX {
-        let message = format!(
-            "{} has {} snapshots, which is the most; deleted ones count while clones need them, or \
-             the snapshots that a rollback to them has passed",
-            name.volume,
-            Pin::MAX
-        );
-        return Err(Refusal::new(RefusalKind::InUse, message).hint("delete some first"));
-    }
     if !quotas::has_room_for_snapshot(registry, liveness, volume) {
         let message = format!(
             "the disks are full, and a snapshot would leave {} no room to trim",
@@ -52,6 +44,8 @@ pub(crate) fn create(
         let hint = "delete snapshots or volumes, or add servers";
         return Err(Refusal::new(RefusalKind::NoPlacement, message).hint(hint));
     }
+
+    lineage::make_way_for_snapshot(registry, volume, name)?;
 
     audit!(
         INFO,
@@ -100,13 +94,14 @@ pub(crate) fn delete(
     let volume = registry.find_volume_to_change(&name.volume)?;
     let id = registry.snapshot_named(volume, &name.snapshot);
     let id = id.ok_or_else(|| names::no_snapshot(name))?;
-    let readers = registry.attached_to(volume, Some(id));
-    let nodes = names::list(readers.map(|(_, it)| it.node.as_str()));
-    if !force && !nodes.is_empty() {
-        let hint = format!("run `stonework volume detach {name}` first, or use --force");
-        return Err(
-            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}")).hint(hint),
-        );
+    if !force {
+        check_detached(&name.to_string(), registry.attached_to(volume, Some(id))).map_err(
+            |it| {
+                it.hint(format!(
+                    "run `stonework volume detach {name}` first, or use --force"
+                ))
+            },
+        )?;
     }
 
     audit!(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stonework_control::message::{Reply, Response};
 use stonework_control::{
-    ApiTokenView, Refusal, RefusalKind, Scope, TenancyRequest, TenantView, tenant_of,
+    ApiTokenView, Cause, Refusal, RefusalKind, Scope, TenancyRequest, TenantView, tenant_of,
 };
 use stonework_map::PublicKey;
 use stonework_mutant::mutant;
@@ -95,7 +95,9 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
     registry.allowance(name)?;
     if registry.volumes_of(Some(name), None).next().is_some() {
         let refusal = Refusal::new(RefusalKind::InUse, format!("{name} still has volumes"));
-        return Err(refusal.hint("delete or rename them first"));
+        return Err(refusal
+            .because(Cause::HasVolumes)
+            .hint("delete or rename them first"));
     }
 
     let scope = Scope::Tenant {
@@ -151,13 +153,24 @@ fn create_token(
     Ok(())
 }
 
-/// A tenant, and what counts against its allowance.
+fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusal> {
+    let (charged_bytes, volumes) = charge(registry, name);
+    let own = registry.volumes_of(Some(name), None);
+    Ok(TenantView {
+        name: name.into(),
+        allowance: registry.allowance(name)?.clone(),
+        charged_bytes,
+        volumes,
+        usage: own.map(|id| billed_usage(registry, id)).sum(),
+    })
+}
+
+/// The bytes and the volumes that count against a tenant's allowance.
 ///
 /// Nothing stops a guest from overwriting all of its volume, so a snapshot or a clone counts in full. So
 /// does a snapshot that the tenant has deleted, for as long as its own clones or snapshots need it. The
 /// charge must not show what another tenant's clone needs.
-pub(crate) fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusal> {
-    let allowance = registry.allowance(name)?.clone();
+pub(crate) fn charge(registry: &Registry, name: &str) -> (u64, u64) {
     let own = Vec::from_iter(
         registry
             .volumes_of(Some(name), None)
@@ -180,16 +193,8 @@ pub(crate) fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusa
         .iter()
         .map(|it| it.size_bytes.saturating_mul(copies(it)));
 
-    Ok(TenantView {
-        name: name.into(),
-        allowance,
-        charged_bytes: pinned.chain(unpinned).fold(0, u64::saturating_add),
-        volumes: own.len() as u64,
-        usage: own
-            .iter()
-            .map(|it| billed_usage(registry, it.record.id))
-            .sum(),
-    })
+    let bytes = pinned.chain(unpinned).fold(0, u64::saturating_add);
+    (bytes, own.len() as u64)
 }
 
 /// How often a volume's present size counts: a pending snapshot gets the size that it has when it is taken.

@@ -11,6 +11,7 @@ use stonework_map::{
     Volume, VolumeId,
 };
 
+use super::attachments::check_detached;
 use crate::audit::audit;
 use crate::confirmation;
 use crate::liveness::Liveness;
@@ -43,9 +44,11 @@ pub(crate) fn create(
         return Err(Refusal::new(RefusalKind::Invalid, message).hint("use 4K, 8K, 16K, 32K or 64K"));
     }
     check_size(size_bytes, block_bytes)?;
+    let limits = placement.limits.or(registry.tenants_limits(&name));
     if let Some(&id) = registry.volume_names().get(&name) {
         let (entry, taken) = (&registry.volumes[&id], name_is_taken(&name));
-        let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
+        let is_same = entry.size_bytes == size_bytes
+            && [placement.limits, limits].contains(&entry.limits)
             && entry.record.block_bytes == block_bytes
             && has_code_as_asked(&entry.record, &placement, code)
             && entry.record.ancestry.ancestors.is_empty()
@@ -53,7 +56,7 @@ pub(crate) fn create(
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
-    let (limits, is_plain) = (placement.limits, placement.is_plain);
+    let is_plain = placement.is_plain;
     let (id, shares) = place(registry, liveness, planner, &spec, placement)?;
 
     let generation = Generation(1);
@@ -331,13 +334,12 @@ pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<
     registry.check_name_is_released(&new)?;
 
     // The tenant knows the addresses of the attachments, and could go on using the volume.
-    let nodes = names::list(registry.all_attached(id).map(|(_, it)| it.node.as_str()));
-    let leaves_tenant = tenant_of(old).is_some() && tenant_of(old) != tenant_of(&new);
-    if leaves_tenant && !nodes.is_empty() {
-        let message = format!("{old} cannot leave its tenant while it is attached to {nodes}");
-        return Err(
-            Refusal::new(RefusalKind::InUse, message).hint("detach it and its snapshots first")
-        );
+    let changes_tenant = tenant_of(old) != tenant_of(&new);
+    let leaves_tenant = tenant_of(old).is_some() && changes_tenant;
+    if leaves_tenant {
+        check_detached(old, registry.all_attached(id)).map_err(|it| {
+            it.hint("it can leave its tenant once it and its snapshots are detached")
+        })?;
     }
 
     audit!(
@@ -350,6 +352,12 @@ pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<
     if leaves_tenant {
         registry.end_unknown_attachments(id);
     }
+    if changes_tenant {
+        let limits = registry
+            .tenants_limits(&new)
+            .or(registry.volumes[&id].limits);
+        registry.want_limits(id, limits);
+    }
     registry.rename_volume(id, new);
     Ok(id)
 }
@@ -360,13 +368,12 @@ pub(crate) fn delete(
     force: bool,
 ) -> Result<VolumeId, Refusal> {
     let id = registry.find_volume_to_change(name)?;
-    let nodes = names::list(registry.all_attached(id).map(|(_, it)| it.node.as_str()));
-    if !force && !nodes.is_empty() {
-        return Err(
-            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}")).hint(
-                format!("run `stonework volume detach {name}` first, or use --force"),
-            ),
-        );
+    if !force {
+        check_detached(name, registry.all_attached(id)).map_err(|it| {
+            it.hint(format!(
+                "run `stonework volume detach {name}` first, or use --force"
+            ))
+        })?;
     }
 
     registry.want_deletion(id);

@@ -225,6 +225,11 @@ impl<'a> HealthReport<'a> {
         if !awaited.is_empty() {
             reasons.push(format!("{awaited} must report again"));
         }
+        let has_no_servers = self.registry.servers.is_empty();
+        if has_no_servers {
+            reasons
+                .push("there are no servers; let some join with `stonework token server`".into());
+        }
         reasons.truncate(MAX_LISTED);
         let rebuild = self.views.planner.fill_after_rebuild(self.registry);
         notes.splice(
@@ -265,7 +270,10 @@ impl<'a> HealthReport<'a> {
                         .err()
                         .map(|_| Health::Degraded),
                 )
-                .chain((has_mismatch || !awaited.is_empty()).then_some(Health::Degraded))
+                .chain(
+                    (has_mismatch || has_no_servers || !awaited.is_empty())
+                        .then_some(Health::Degraded),
+                )
                 .max()
                 .unwrap_or(Health::Ok),
             reasons,

@@ -1,7 +1,7 @@
 //! How a clone stands to its parent.
 
-use stonework_control::ParentView;
-use stonework_map::{BLOCK_BYTES, View, VolumeId};
+use stonework_control::{ParentView, SnapshotName};
+use stonework_map::{BLOCK_BYTES, Pin, View, VolumeId};
 
 use crate::registry::Registry;
 
@@ -14,7 +14,9 @@ pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Optio
         .get(&ancestor.volume)
         .filter(|it| !it.is_deleted);
     let is_named = parent.is_some_and(|it| {
-        it.record.snapshot(ancestor.pin).is_some() && !it.deleted_snapshots.contains(&ancestor.pin)
+        let is_lasting = |pin: &Pin| !pin.name.starts_with(SnapshotName::FOR_CLONE_PREFIX);
+        it.record.snapshot(ancestor.pin).is_some_and(is_lasting)
+            && !it.deleted_snapshots.contains(&ancestor.pin)
     });
 
     let is_flattening = entry.wanted_flattening.unwrap_or(volume.is_flattening());

@@ -1,6 +1,6 @@
 //! Notes on what is running out, while the admin still has time to act.
 
-use stonework_control::{DatabaseSpace, Size};
+use stonework_control::{DatabaseSpace, Size, Status};
 
 use super::views::Views;
 use crate::quotas;
@@ -49,8 +49,9 @@ impl Views<'_> {
         });
         short.map(|(_, it)| {
             format!(
-                "{} has little room for the logs of further volumes; detach some, or add servers",
-                it.name
+                "{} {}; detach some, or add servers",
+                it.name,
+                Status::LOG_SHORTAGE
             )
         })
     }

@@ -251,34 +251,6 @@ fn an_old_copy_does_not_clone_a_snapshot_that_is_gone() {
 }
 
 #[test]
-fn clones_of_clones_go_only_so_deep_until_one_is_flattened() {
-    let mut world = with_image(World::new(6), 1);
-    let (mut name, mut bytes) = ("image".to_owned(), vec![1]);
-    for depth in 1..=Ancestry::MAX_DEPTH {
-        let source = format!("{}@1", std::mem::replace(&mut name, format!("c{depth}")));
-        clone(&mut world, &source, &name).unwrap();
-        open(&mut world, A, &name);
-        bytes.push(1 + depth as u8);
-        world
-            .write(A, &name, depth as u64 * BLOCK, BLOCK, bytes[depth])
-            .unwrap();
-        world.snap(&format!("{name}@1"));
-    }
-    check(&mut world, A, &name, &bytes);
-    assert_eq!(
-        clone(&mut world, &format!("{name}@1"), "last"),
-        Err(RefusalKind::Invalid)
-    );
-
-    flatten(&mut world, &name, false).unwrap();
-    world.run_until(|it| it.view(&name).parent.is_none());
-    world.snap(&format!("{name}@2"));
-    clone(&mut world, &format!("{name}@2"), "last").unwrap();
-    open(&mut world, B, "last");
-    check(&mut world, B, "last", &bytes);
-}
-
-#[test]
 fn a_clone_is_flattened_whether_it_is_detached_held_or_shared() {
     let mut world = with_image(World::new(6), 4);
     let names = ["detached", "held", "shared"];

@@ -26,6 +26,7 @@ mod histories;
 mod joiners;
 mod keys_after_restores;
 mod late_news;
+mod lineages;
 mod loans;
 mod log_placement;
 mod lost_deletions;

@@ -19,7 +19,7 @@ use stonework_map::{Access, NodeKey};
 use crate::volume::await_confirmation;
 
 /// Time enough to depose a holder that does not answer, and to close its log.
-const CONFIRMATION_SECONDS: u64 = 300;
+pub(super) const CONFIRMATION_SECONDS: u64 = 300;
 
 /// Time enough for a manager to restart.
 pub(super) const RESTART_SECONDS: u64 = 15;

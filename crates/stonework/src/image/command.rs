@@ -80,7 +80,7 @@ pub fn import(admin: &Admin, meant: Option<VolumeView>, arguments: ImportArgumen
         .ok()
         .context("a block size is 4K, 8K, 16K, 32K or 64K")?;
     let create = create.then(|| NewVolume {
-        size_bytes: size.map(|size| size.0),
+        size_bytes: size.map(|size| crate::volume::whole_blocks(size, block_bytes)),
         block_bytes,
         code,
     });

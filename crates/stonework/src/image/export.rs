@@ -4,8 +4,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use stonework_client::{Difference, Volume};
-use stonework_control::{NodeConfig, SnapshotName, SnapshotOrigin, SnapshotView};
+use stonework_client::{Difference, OpenError, Volume};
+use stonework_control::{
+    Error, NodeConfig, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotView, VolumeView,
+};
 use stonework_map::Access;
 
 use super::attachment::{
@@ -50,8 +52,16 @@ impl Export {
         }
         let (sink, partial_file) = Sink::open(&self.image, Some(view.size_bytes), self.overwrite)?;
         let mut attachment = EphemeralAttachment::begin(config, "export-")?;
-        let source = match self.live && !name.contains('@') {
-            true => attachment.take_temporary_snapshot(name, &monitor)?,
+        let is_temporary = self.live && !name.contains('@');
+        let blame_room = |error| match is_temporary && has_lost_snapshot(config, &view, &error) {
+            true => anyhow::anyhow!(
+                "the export's snapshot was deleted, as happens when the guest needs its space\n\
+                 hint: see `stonework status`, and make room if the disks are full"
+            ),
+            false => error,
+        };
+        let source = match is_temporary {
+            true => (attachment.take_temporary_snapshot(name, &monitor)).map_err(blame_room)?,
             false => name.clone(),
         };
         let access = if source.contains('@') {
@@ -60,12 +70,12 @@ impl Export {
             Access::Exclusive
         };
         // The volume may have grown, or have been replaced by another of its name.
-        let attached = attachment.attach(&source, access, false, &monitor)?;
+        let attached = (attachment.attach(&source, access, false, &monitor)).map_err(blame_room)?;
         ensure!(
             (attached.id, attached.size_bytes) == (view.id, view.size_bytes),
             "{name} has just been changed by another command\nhint: run the export again"
         );
-        let volume = attachment.open(&source, &monitor)?;
+        let volume = attachment.open(&source, &monitor).map_err(blame_room)?;
         // The image may become the start of a chain of differences.
         let snapshot = match name.parse::<SnapshotName>() {
             Ok(name) => Some(find_snapshot(&mut admin, &name)?),
@@ -76,15 +86,8 @@ impl Export {
         let copy = move |volume: &Volume, counters: &ProgressCounters| {
             copy(volume, view.size_bytes, sink, contents, counters)
         };
-        let (copied, contents) = monitor.watch(volume, Some(view.size_bytes), copy).map_err(
-            |error| match error.downcast_ref() {
-                Some(stonework_client::Error::Fenced) if source != *name => anyhow::anyhow!(
-                    "the export's snapshot was deleted, as happens when the guest needs its space\n\
-                     hint: see `stonework status`, and make room if the disks are full"
-                ),
-                _ => error.context("the export failed"),
-            },
-        )?;
+        let (copied, contents) = (monitor.watch(volume, Some(view.size_bytes), copy))
+            .map_err(|error| blame_room(error.context("the export failed")))?;
         partial_file.map_or(Ok(()), PartialFile::publish)?;
         if let Some(SnapshotView { id, origin, .. }) = snapshot {
             let origin = SnapshotOrigin { contents, ..origin };
@@ -93,6 +96,21 @@ impl Export {
         }
         attachment.end(&monitor).map(|()| copied)
     }
+}
+
+/// Whether a step of a live export has failed for want of its snapshot, and not of the whole volume. Each step
+/// has other words for that.
+fn has_lost_snapshot(config: &NodeConfig, volume: &VolumeView, error: &anyhow::Error) -> bool {
+    use RefusalKind::{NotAttached, NotFound, Overtaken};
+    let of_manager = match error.downcast_ref() {
+        Some(OpenError::Manager(error)) => Some(error),
+        _ => error.downcast_ref::<Error>(),
+    };
+    let refusal = of_manager.and_then(Error::refusal);
+    let is_gone = matches!(refusal, Some(NotAttached | NotFound | Overtaken))
+        || matches!(error.downcast_ref(), Some(stonework_client::Error::Fenced));
+    let shown = || config.client().ok()?.show_volume(&volume.name).ok();
+    is_gone && shown().is_some_and(|it| it.id == volume.id)
 }
 
 fn copy(

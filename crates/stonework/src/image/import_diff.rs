@@ -16,17 +16,20 @@ use clap::Args;
 use stonework_client::{Difference, Volume};
 use stonework_control::{
     ManagerClient, NodeConfig, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotSource,
-    VolumeView, Waiting,
+    VolumeView, Waiting, name,
 };
 use stonework_map::Access;
 use stonework_rbd_diff::{Error, Header, Origin, Reader};
 
 use super::apply::{Stream, apply};
-use super::attachment::{CopyMonitor, CopyProgress, EphemeralAttachment, node_names};
+use super::attachment::{
+    CONFIRMATION_SECONDS, CopyMonitor, CopyProgress, EphemeralAttachment, node_names,
+};
 use super::import::is_empty;
 use super::origin::{self, find_snapshot};
 use super::source::open_input;
 use super::unfinished::{OldData, Unfinished};
+use crate::snap::after_flattening;
 use crate::volume::await_settings;
 
 const UNREADABLE: &str = "cannot read the difference";
@@ -63,8 +66,14 @@ enum End {
 }
 
 impl OpenedDifference {
-    pub fn header(&self) -> &Header {
-        self.stream.header()
+    /// The header, with the names that its snapshots have here.
+    pub fn header(&self) -> Header {
+        let header = self.stream.header().clone();
+        Header {
+            from: header.from.as_deref().map(name::of_foreign_snapshot),
+            to: header.to.as_deref().map(name::of_foreign_snapshot),
+            ..header
+        }
     }
 
     fn of_file(mut file: File) -> Result<Self> {
@@ -118,11 +127,12 @@ impl ImportDiff {
     /// Returns once all is durable, and the volume is detached again.
     pub(super) fn run(
         self,
-        OpenedDifference { mut stream, end }: OpenedDifference,
+        difference: OpenedDifference,
         config: &NodeConfig,
         mut monitor: CopyMonitor,
     ) -> Result<CopyProgress> {
-        let (name, header) = (&self.name, stream.header().clone());
+        let (name, header) = (&self.name, difference.header());
+        let OpenedDifference { mut stream, end } = difference;
         let snapshot_named = |snapshot: &String| SnapshotName {
             volume: name.clone(),
             snapshot: snapshot.clone(),
@@ -221,8 +231,6 @@ impl ImportDiff {
             bail!(refusal.hint(format!("run `stonework volume detach {name}` first")));
         }
         let Some(to) = to else { return Ok(()) };
-        stonework_control::name::check("snapshot", &to.snapshot)
-            .context("the difference ends in a snapshot that cannot be taken here")?;
         if admin
             .list_snapshots(name)?
             .iter()
@@ -266,7 +274,8 @@ fn take_snapshot(
     volume: &Volume,
     monitor: &CopyMonitor,
 ) -> Result<()> {
-    let snapshot = admin.create_snapshot(name).map_err(|error| match error {
+    let asked = after_flattening(CONFIRMATION_SECONDS, || admin.create_snapshot(name));
+    let snapshot = asked.map_err(|error| match error {
         // It is not "done already", since it may hold only a part of the difference.
         stonework_control::Error::Refused(it) if it.is_done_already => {
             let message = format!("another command has taken {name} during the import");

@@ -9,6 +9,7 @@ mod attachment;
 mod command;
 mod export;
 mod export_diff;
+mod extent;
 mod format;
 mod import;
 mod import_diff;

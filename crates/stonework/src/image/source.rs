@@ -12,9 +12,9 @@ use rustix::io::Errno;
 use stonework_control::Waiting;
 use stonework_rbd_diff::{IMAGE_BANNER, Reader};
 
-use super::CHUNK_BYTES;
 use super::apply::Stream;
 use super::format::{SECTOR_BYTES, Start};
+use super::{CHUNK_BYTES, extent};
 
 pub(crate) struct Source {
     file: File,
@@ -30,6 +30,8 @@ pub(crate) struct Source {
     tail: Vec<u8>,
     /// How a pipe began, if its end has yet to show that it is raw.
     unchecked: Option<Start>,
+    /// How long a pipe's start says that it is, and what says so.
+    least_bytes: Option<(u64, &'static str)>,
 }
 
 impl Source {
@@ -52,6 +54,7 @@ impl Source {
             position: 0,
             tail: Vec::new(),
             unchecked: None,
+            least_bytes: None,
         };
         let head = source
             .read()
@@ -89,7 +92,9 @@ impl Source {
 
     /// Refuses an image in another format. The end of a pipe is left to [`Self::finish`].
     pub fn check_is_raw(&mut self) -> Result<()> {
-        let start = Start::check(self.head.as_deref().unwrap_or_default())?;
+        let head = self.head.as_deref().unwrap_or_default();
+        let start = Start::check(head)?;
+        self.least_bytes = extent::least_bytes(head).filter(|_| self.size_bytes.is_none());
         match self.size_bytes {
             _ if self.position < CHUNK_BYTES => start.check_end(self.position, &self.tail),
             Some(size_bytes) => {
@@ -134,6 +139,14 @@ impl Source {
     pub fn finish(&mut self) -> Result<()> {
         if let Some(start) = self.unchecked {
             start.check_end(self.position, &self.tail)?;
+        }
+        if let Some((bytes, witness)) = self.least_bytes {
+            ensure!(
+                self.position >= bytes,
+                "the pipe has ended after {} bytes, and the image's {witness} needs {bytes}\n\
+                 hint: check the command that feeds the pipe; or use --raw if the image is meant to be so short",
+                self.position
+            );
         }
 
         let mut is_unchanged = true;

@@ -25,13 +25,13 @@ pub fn open(cluster: &TestCluster, api: &Api, name: &str) -> Disk {
 }
 
 #[track_caller]
-fn snapshot(api: &Api, volume: &str, name: &str) -> Answer {
+pub fn snapshot(api: &Api, volume: &str, name: &str) -> Answer {
     let line = format!("POST /volumes/{volume}/snapshots");
     api.send(&line, json!({ "name": name }))
 }
 
 #[track_caller]
-fn clone(api: &Api, volume: &str, snapshot: Option<&str>, name: &str) -> Answer {
+pub fn clone(api: &Api, volume: &str, snapshot: Option<&str>, name: &str) -> Answer {
     let line = format!("POST /volumes/{volume}/clones");
     api.send(&line, json!({ "name": name, "snapshot": snapshot }))
 }

@@ -231,6 +231,31 @@ fn ceph_joins_our_differences_and_the_chain_goes_on() {
 }
 
 #[test]
+fn a_chain_is_restored_whatever_ceph_has_called_its_snapshots() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    cluster.command("volume detach vol0").succeeds();
+    let long = "x".repeat(70);
+    let names = [None, Some("2030-01-01T02:00"), Some("_sync"), Some(&*long)];
+    for (value, pair) in (1..).zip(names.windows(2)) {
+        let (from, to) = (pair[0].map(String::from), pair[1].map(String::from));
+        let size_bytes = 4 * MIB;
+        let header = Header {
+            from,
+            to,
+            size_bytes,
+        }
+        .encode();
+        let write = Record::Write(value..value + 1).encode();
+        let stream = [header, write, vec![value as u8, END]].concat();
+        fs::write(cluster.path("diff"), stream).unwrap();
+        shell(&cluster, "volume import-diff diff vol0").succeeds();
+    }
+    shell(&cluster, "volume import-diff diff vol0").fails_with("already exists");
+    shell(&cluster, "volume export vol0 out").succeeds();
+    assert_eq!(fs::read(cluster.path("out")).unwrap()[..5], [0, 1, 2, 3, 0]);
+}
+
+#[test]
 fn another_programs_records_may_overlap_and_need_not_be_aligned() {
     let cluster = TestCluster::up("--servers 6 --size 4M");
     let (mut rng, mut model) = (rand::rngs::StdRng::seed_from_u64(2), vec![0; 20480]);

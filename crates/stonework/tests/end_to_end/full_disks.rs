@@ -46,6 +46,25 @@ fn is_accepted(written: io::Result<()>) -> bool {
         .is_ok()
 }
 
+#[test]
+fn a_live_export_that_gives_way_to_the_guest_names_the_space() {
+    let cluster = cluster_with_disks(&[32; 6]);
+    let mut disk = cluster.disk();
+    Tenant::default().fill_the_disks(&mut disk);
+
+    let export = "volume export vol0 image --live --overwrite";
+    for _ in 0..10 {
+        let mut child = crate::images::start(&cluster, export);
+        while child.try_wait().unwrap().is_none() {
+            is_accepted(disk.write(0, &[1; MIB as usize]));
+        }
+        let output = child.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let names_space = said.contains("needs its space") || said.contains("disks are full");
+        assert!(output.status.success() || names_space, "{said}");
+    }
+}
+
 /// A tenant that writes a MiB to each extent in turn, and so to all of its groups alike.
 #[derive(Default)]
 struct Tenant {

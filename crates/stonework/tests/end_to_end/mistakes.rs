@@ -56,7 +56,7 @@ fn a_bad_volume_is_refused() {
         ("create new --size 1G --block-size 4G", "block size"),
         ("create new --size 1G --code 5+5", "4+2"),
         ("create new --size 1G --code 8+4", "12"),
-        ("resize vol0 --size 67108865", "size"),
+        ("resize vol0 --size +20", "size"),
         ("attach missing", "missing"),
         ("attach vol0 --node nobody", "nobody"),
         ("delete missing", "missing"),

@@ -314,3 +314,21 @@ fn a_configuration_file_is_checked_without_a_restart_and_may_have_units() {
         check(node, line).fails_with(words);
     }
 }
+
+/// `cargo xtask test` skips these for other users.
+mod as_root {
+    use super::*;
+
+    #[test]
+    fn a_file_is_checked_with_the_rights_of_its_keys_owner() {
+        let cluster = TestCluster::up("--servers 6 --size 64M");
+        let config = cluster.node("manager").unwrap().config;
+        let settings = stonework_manager::Config::load(&config).unwrap();
+        let nobody = nix::unistd::User::from_name("nobody").unwrap().unwrap();
+        std::os::unix::fs::chown(&settings.key_file, Some(nobody.uid.as_raw()), None).unwrap();
+        let mut check = stonework("config check");
+        check
+            .arg(config)
+            .fails_with("a manager that runs as nobody cannot use");
+    }
+}

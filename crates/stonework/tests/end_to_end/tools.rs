@@ -295,6 +295,35 @@ fn make_certificates(folder: &Path) {
 }
 
 #[test]
+fn qemu_opens_a_socket_with_tls_by_what_libvirt_is_told() {
+    let cluster = TestCluster::up("--size 64M");
+    let (folder, sockets) = (cluster.path("tls"), cluster.path("sockets"));
+    make_certificates(&folder);
+    let [certificate, key] = ["server-cert.pem", "server-key.pem"].map(|it| folder.join(it));
+    cluster.restart_gateway_with(&format!(
+        "socket_dir = {sockets:?}\n[tls]\ncertificate_file = {certificate:?}\nkey_file = {key:?}"
+    ));
+    cluster.command("volume create v --size 1M").succeeds();
+    let xml = cluster
+        .command("volume attach v --node gateway-0 --libvirt vda")
+        .succeeds();
+    let attribute = |name: &str| {
+        let (_, rest) = xml.split_once(name).unwrap();
+        rest.split('"').nth(1).unwrap()
+    };
+
+    let credentials = format!(
+        "tls-creds-x509,id=tls,endpoint=client,dir={}",
+        folder.display()
+    );
+    let [path, export, hostname] = ["socket=", r#""nbd" name="#, "tlsHostname="].map(attribute);
+    let disk =
+        format!("driver=nbd,path={path},export={export},tls-creds=tls,tls-hostname={hostname}");
+    let arguments = ["info", "--object", &credentials, "--image-opts", &disk];
+    tool("qemu-img").args(arguments).succeeds();
+}
+
+#[test]
 fn a_gateway_with_tls_serves_only_clients_that_its_authority_vouches_for() {
     let cluster = TestCluster::up("--size 64M");
     let (ours, theirs) = (cluster.path("ours"), cluster.path("theirs"));

@@ -1,0 +1,81 @@
+//! What a platform does to a cluster with no admin at hand, and what it is told when that fails.
+
+use serde_json::{Value, json};
+
+use crate::api::{FLAGS, clone, create, open, snapshot};
+use crate::harness::{Answer, MIB, Region, Run, TestCluster};
+use crate::images::shell;
+
+#[test]
+fn a_volume_with_hundreds_of_clones_has_a_snapshot_and_a_chain_of_restores_has_no_end() {
+    let cluster = TestCluster::up(FLAGS);
+    let api = cluster.tenant(
+        "t",
+        "--quota 1T --max-volumes 1000 --changes-per-minute 100000",
+    );
+    create(&api, "t:gold", 1).is(201);
+    let region = Region::filled(&mut open(&cluster, &api, "t:gold"), 0..MIB);
+    for index in 0..260 {
+        clone(&api, "t:gold", None, &format!("t:vm{index}")).is(201);
+    }
+    snapshot(&api, "t:gold", "s").is(201);
+
+    cluster.kill("server-1").unwrap();
+    let (mut name, mut region) = ("t:gold".to_owned(), region);
+    for index in 0..18 {
+        let old = std::mem::replace(&mut name, format!("t:r{index}"));
+        clone(&api, &old, Some("s"), &name).is(201);
+        snapshot(&api, &name, "s").is(201);
+        api.ask(&format!("DELETE /volumes/{old}?force=true"))
+            .is(204);
+    }
+    for name in [&name, "t:vm259"] {
+        region.check(&mut open(&cluster, &api, name));
+    }
+}
+
+#[test]
+fn a_tenant_is_told_what_is_in_the_way_and_has_its_limits_on_every_volume() {
+    let cluster = TestCluster::up(&format!("{FLAGS} --gateways 2"));
+    let api = cluster.tenant("t", "--quota 1G --iops 500");
+    let line = r#"volume create t:made --size 1000000000; "$0" snap create vol0@1
+        volume clone vol0@1 t:cloned; volume create given --size 1M --iops 9000; volume rename given t:given
+        head -c 4096 /dev/zero | volume import t:imported - --create --size 1M"#;
+    shell(&cluster, line).succeeds();
+    for name in ["made", "cloned", "given", "imported"] {
+        let volume = api.ask(&format!("GET /volumes/t:{name}")).is(200);
+        assert_eq!(volume["limits"]["iops"], 500, "{name}");
+    }
+    assert_eq!(
+        api.ask("GET /volumes/t:made").1["size_bytes"],
+        1_000_001_536
+    );
+
+    let in_the_way = |answer: Answer, cause: &str, hosts: Value| {
+        let error = &answer.is(409)["error"];
+        assert_eq!(error["code"], "in_use");
+        assert_eq!((&error["cause"], &error["hosts"]), (&cause.into(), &hosts));
+    };
+    open(&cluster, &api, "t:given");
+    let attach = |host: &str, mode: &str| {
+        let line = format!("PUT /volumes/t:given/attachments/{host}");
+        api.send(&line, json!({ "mode": mode }))
+    };
+    let first = || json!(["gateway-0"]);
+    in_the_way(api.ask("DELETE /volumes/t:given"), "attached", first());
+    in_the_way(attach("gateway-0", "shared"), "other_mode", first());
+    in_the_way(attach("gateway-1", "exclusive"), "other_writer", first());
+    let admin = cluster.api_as("root --admin");
+    in_the_way(admin.ask("DELETE /tenants/t"), "has_volumes", Value::Null);
+    let mut delete = cluster.command("volume delete t:given --json");
+    delete.fails_with(r#""cause": "attached""#);
+}
+
+#[test]
+fn a_pipe_that_ends_before_its_file_system_makes_no_volume() {
+    let cluster = TestCluster::up(FLAGS);
+    let import = "volume import v - --create --size 16M";
+    let line = format!("truncate -s 16M fs; /sbin/mkfs.ext4 -q fs; head -c 9M fs | {import}");
+    shell(&cluster, &line).fails_with("file system needs 16777216");
+    shell(&cluster, &format!("cat fs | {import}")).succeeds();
+}
