@@ -3,6 +3,8 @@
 The journal has one entry for each key design decision. An entry gives the problem, the options with their measurements, the choice, and the guesses that turned out to be wrong. It
 tells what was true when it was written, and is not updated afterwards. [The documentation](../docs/README.md) tells what is true now.
 
+Entries up to 1970 name some branches and about fifty commits that are lost. Their figures stand, but their code cannot be looked up. Every commit that a later entry names is reachable from `main`.
+
 [The entries on the first engine](first-engine/README.md) have a folder of their own. `cargo xtask journal` generates this table from the titles of the others.
 
 | entry | what it is about |
