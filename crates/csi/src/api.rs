@@ -255,6 +255,7 @@ fn status_of(
         code,
         message,
         hint,
+        cause,
         ..
     }: Failure,
 ) -> Status {
@@ -264,6 +265,7 @@ fn status_of(
         "forbidden" => Code::PermissionDenied,
         "not_found" | "not_attached" => Code::NotFound,
         "exists" => Code::AlreadyExists,
+        "in_use" if cause.is_some_and(|it| it.ends_with("_limit")) => Code::ResourceExhausted,
         "in_use" => Code::FailedPrecondition,
         "no_room" | "over_quota" => Code::ResourceExhausted,
         "conflict" => Code::Aborted,

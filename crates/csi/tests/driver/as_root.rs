@@ -273,6 +273,21 @@ fn a_busy_block_volume_can_be_read_in_its_new_space() {
 }
 
 #[test]
+fn a_refusal_tells_a_limit_from_another_node() {
+    let rig = Rig::up();
+    let volume = rig.create("a", 1, None).unwrap();
+
+    rig.pod(&volume, 1, "block").attach().unwrap();
+    let status = rig.pod(&volume, 0, "block").attach().unwrap_err();
+    assert_eq!(status.code(), Code::FailedPrecondition);
+    assert!(status.message().contains("gateway-1"), "{status}");
+
+    (0..256).for_each(|it| drop(rig.snapshot(&volume, &format!("s{it}"))));
+    let status = rig.try_snapshot(&volume, "more").unwrap_err();
+    assert_eq!(status.code(), Code::ResourceExhausted, "{status}");
+}
+
+#[test]
 fn a_tiny_claim_is_made_large_enough_for_its_file_system() {
     let rig = Rig::up();
     for (kind, least_mebibytes) in [("xfs", 300), ("ext4", 16)] {

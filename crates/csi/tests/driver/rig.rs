@@ -239,7 +239,12 @@ impl Rig {
         .unwrap();
     }
 
+    #[track_caller]
     pub fn snapshot(&self, volume: &str, name: &str) -> String {
+        self.try_snapshot(volume, name).unwrap()
+    }
+
+    pub fn try_snapshot(&self, volume: &str, name: &str) -> Result<String> {
         let request = CreateSnapshotRequest {
             source_volume_id: volume.into(),
             name: name.into(),
@@ -250,7 +255,7 @@ impl Rig {
             ControllerClient.create_snapshot,
             request
         );
-        response.unwrap().snapshot.unwrap().snapshot_id
+        Ok(response?.snapshot.unwrap().snapshot_id)
     }
 
     /// A pod that has not started, and will write `volume` on the host with this index.
