@@ -508,6 +508,8 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3501](3501-a-full-server-may-not-get-a-rotten-part-back.md) | A full server may not get a rotten part back |
 | [3540](3540-a-salvage-cannot-do-without-the-index.md) | A salvage cannot do without the index |
 | [3541](3541-a-restart-spent-a-full-servers-last-room.md) | A restart spent a full server's last room |
+| [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
+| [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
 | [3680](3680-clones-without-end.md) | Clones without end |
 | [3700](3700-a-busy-files-size-is-pushed-to-the-kernel.md) | A busy claim's size is pushed to the kernel |
 | [3701](3701-the-benchmark-after-the-crew-and-the-loans.md) | The benchmark and the profile after the crew and the loans |

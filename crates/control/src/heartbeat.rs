@@ -9,6 +9,7 @@
 //!
 //! Each new connection is sent every record that concerns the server, and after that the changes.
 //! Likewise a report need list only the volumes whose status has changed since the last one.
+//! A list that is too long for one request is sent in [pages](HeartbeatReport::into_pages).
 
 use std::collections::BTreeMap;
 
@@ -85,6 +86,40 @@ pub struct HeartbeatReport {
     /// out each volume whose status is the same, and names here those that no longer have one. A manager
     /// that lacks the last report [refuses](Abridger::calls_for_whole) it.
     pub dropped_volumes: Option<Vec<VolumeId>>,
+    /// Which of the report's volumes this request lists.
+    pub page: ReportPage,
+}
+
+/// The place of a request among those of one report. The default is a report of one page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReportPage {
+    /// How many have gone before it on this connection. A manager that lacks one
+    /// [refuses](Abridger::calls_for_whole) this.
+    pub number: u32,
+    /// Another follows. The manager answers at once, and with no commands.
+    pub is_followed: bool,
+}
+
+impl HeartbeatReport {
+    /// The bytes of statuses after which a page is full.
+    pub const PAGE_BYTES: usize = 768 << 10;
+
+    /// Copies of the report, each with the next of its volumes. They are to be sent in turn.
+    pub fn into_pages(mut self, page_bytes: usize) -> Vec<Self> {
+        let (mut pages, mut bytes) = (Vec::new(), 0);
+        for status in std::mem::take(&mut self.member.volumes) {
+            if bytes >= page_bytes {
+                let volumes = std::mem::take(&mut self.member.volumes);
+                let full = pages.push_mut(self.clone());
+                (full.member.volumes, full.page.is_followed) = (volumes, true);
+                (self.page.number, bytes) = (self.page.number + 1, 0);
+            }
+            bytes += borsh::object_length(&status).expect("a status has a length");
+            self.member.volumes.push(status);
+        }
+        pages.push(self);
+        pages
+    }
 }
 
 /// The manager's response to a [`HeartbeatReport`]. Applying it twice does no harm.

@@ -45,7 +45,7 @@ pub use config::{ConfigError, NodeConfig, beside, read_toml};
 pub use enrolment::Enrolment;
 pub use file::{create_directory, create_file, rename_file, replace_file};
 pub use heartbeat::{
-    Abridger, HeartbeatReport, ManagerCommands, ScrubProgress, SignedRecord, Usage,
+    Abridger, HeartbeatReport, ManagerCommands, ReportPage, ScrubProgress, SignedRecord, Usage,
 };
 pub use key_file::{
     KeyFileError, create_key, destroy_key, load_key, load_or_create_key, replace_key,

@@ -21,13 +21,14 @@ use crate::liveness::Liveness;
 use crate::long_polls::Link;
 use crate::names;
 use crate::registry::{RecordRef, Registry, members};
+use crate::settings::Settings;
 
 /// How long a response is held at most, and how long at least.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Each report costs the manager time, and the server time for each of its volumes. So the least interval
-/// grows by these, and neither spends more than a few percent on reports, however often records change.
+/// Each report costs the manager time, and more for each volume that it lists. So the least interval
+/// grows by these, and the manager spends only a few percent on reports, however often records change.
 /// Other commands are rare, and do not wait for that.
 const INTERVAL_PER_SERVER: Duration = Duration::from_millis(1);
 const INTERVAL_PER_VOLUME: Duration = Duration::from_micros(50);
@@ -38,8 +39,9 @@ const BURST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Comparing a report with all the server's records costs too much to be done at a liar's pace.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(900);
-/// In a large cluster it waits for this many of the least intervals.
-const INTERVALS_PER_AUDIT: u32 = 16;
+/// In a large cluster it waits this long for each tick's worth of reviews that the volumes make. So all audits
+/// together cost the same in a second, however many volumes there are.
+const AUDIT_INTERVAL_PER_TICK: Duration = Duration::from_secs(2);
 
 /// A response has about this many bytes of records at most.
 const PAGE_BYTES: usize = 512 << 10;
@@ -90,12 +92,15 @@ impl Session {
 
 pub(crate) struct Heartbeats {
     sessions: BTreeMap<ServerId, Session>,
+    audit_interval_per_volume: Duration,
     started_at: Instant,
 }
 
 impl Heartbeats {
-    pub(crate) fn new(now: Instant) -> Self {
+    pub(crate) fn new(settings: &Settings, now: Instant) -> Self {
         Self {
+            audit_interval_per_volume: AUDIT_INTERVAL_PER_TICK
+                .div_f64(settings.reviews_per_tick as f64),
             sessions: BTreeMap::new(),
             started_at: now,
         }
@@ -168,13 +173,13 @@ impl Heartbeats {
             .for_each(|session| session.revoked_through = 0);
     }
 
-    /// Returns when to respond to the report, which `liveness` has taken.
+    /// Returns when to respond to the report, which `liveness` has taken, and which has `listed` so many volumes.
     pub(crate) fn handle_report(
         &mut self,
         registry: &Registry,
         liveness: &Liveness,
-        server: ServerId,
-        link: Link,
+        (server, link): (ServerId, Link),
+        listed: usize,
         admission: Option<Admission>,
     ) -> Instant {
         let now = liveness.now();
@@ -183,7 +188,7 @@ impl Heartbeats {
             let volumes = registry
                 .records_for(server)
                 .into_iter()
-                .filter(|&id| !is_needless(registry, liveness, server, id))
+                .filter(|&id| !is_needless(registry, liveness, (server, id), admission.is_some()))
                 .chain(outdated(registry, liveness, server));
             let session = Session {
                 link,
@@ -210,13 +215,14 @@ impl Heartbeats {
         }
 
         let min_interval = (INTERVAL_PER_SERVER * registry.servers.len() as u32)
-            .max(INTERVAL_PER_VOLUME * liveness[server].volumes().len() as u32)
+            .max(INTERVAL_PER_VOLUME * listed as u32)
             .clamp(MIN_INTERVAL, IDLE_INTERVAL);
+        let audit_interval = self.audit_interval_per_volume * registry.kept_volumes().len() as u32;
         let session = self.sessions.get_mut(&server).expect("it was just made");
         session.admission = admission;
         session.min_interval = min_interval;
         session.received_groups.append(&mut session.sent_groups);
-        if session.audited_at + AUDIT_INTERVAL.max(min_interval * INTERVALS_PER_AUDIT) <= now {
+        if session.audited_at + AUDIT_INTERVAL.max(audit_interval) <= now {
             session.audited_at = now;
             let missing = (registry.volumes_on(server).into_iter()).filter(|&id| {
                 liveness[server].volume(id).is_none() && is_member(registry, id, server)
@@ -318,10 +324,19 @@ fn may_send(registry: &Registry, record: RecordRef) -> bool {
     !matches!(record, RecordRef::Volume(id) if registry.volumes[&id].needs_relearning)
 }
 
-/// Whether the server has reported this very record, and needs no word on it, since it is not in the log.
-fn is_needless(registry: &Registry, liveness: &Liveness, server: ServerId, id: VolumeId) -> bool {
+/// Whether the server has reported this very record, and needs no word on it: it is not in the log, or speaks for
+/// that already and is not being admitted anew.
+fn is_needless(
+    registry: &Registry,
+    liveness: &Liveness,
+    (server, id): (ServerId, VolumeId),
+    is_being_admitted: bool,
+) -> bool {
     let (volume, status) = (registry.volume(id), liveness[server].volume(id));
-    status.is_some_and(|it| it.revision == volume.revision) && volume.log.seat_of(server).is_none()
+    status.is_some_and(|it| {
+        let speaks = it.log == Some(volume.log.id) && !is_being_admitted;
+        it.revision == volume.revision && (speaks || volume.log.seat_of(server).is_none())
+    })
 }
 
 /// The volumes of which the server has reported an older record than the manager's.

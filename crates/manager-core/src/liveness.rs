@@ -16,11 +16,13 @@ use rustc_hash::FxHashMap;
 use stonework_control::message::MAX_ACCUSATIONS;
 use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
 use stonework_map::{
-    Accusation, Generation, Group, GroupId, LogSeat, MemberCounters, MemberReport, Misbehaviour,
-    Position, PublicKey, ServerId, ShareStatus, Start, Suspect, Volume, VolumeId, VolumeStatus,
+    Accusation, Generation, Group, GroupId, LogSeat, MemberCounters, Misbehaviour, Position,
+    PublicKey, ServerId, ShareStatus, Start, Suspect, Volume, VolumeId, VolumeStatus,
 };
 use stonework_mutant::mutant;
 
+use crate::delays::Backlog;
+use crate::listing::Listing;
 use crate::long_polls::Link;
 use crate::names::UNNAMED;
 use crate::registry::{Intent, Registry, State, log_members, members};
@@ -60,9 +62,6 @@ const COMPLAINT_TIME: Duration = Duration::from_secs(10 * 60);
 /// How long an admin has to put former disks back, before blank ones take their places for good.
 const BLANK_DISK_PATIENCE: Duration = Duration::from_secs(10 * 60);
 
-/// The most volumes whose records a server is asked to show in one report.
-const MAX_WANTED: usize = 16;
-
 /// What this process has heard from one server.
 pub(crate) struct ServerLiveness {
     /// The link of its last report, while it is up.
@@ -87,6 +86,8 @@ pub(crate) struct ServerLiveness {
     mismatched_at: Option<Instant>,
     /// When it last said that it was starting, or that it lacked or had rebuilt parts.
     lacked_at: Option<Instant>,
+    /// Whether it lacked parts at its last report.
+    is_lacking: bool,
     /// When it last came back, and how often it has come back soon after the time before.
     returns: Option<(Instant, u32)>,
     is_admitted: bool,
@@ -103,6 +104,8 @@ pub(crate) struct ServerLiveness {
     is_newly_ahead: bool,
     /// The revision of the newest revocation that it has on its disk.
     pub(crate) revoked_through: u64,
+    /// How long it says that commits wait for its disk.
+    pub(crate) delay: Duration,
     pub(crate) usage: Usage,
     pub(crate) counters: MemberCounters,
     pub(crate) scrub: ScrubProgress,
@@ -123,6 +126,7 @@ impl ServerLiveness {
             up_since: now,
             mismatched_at: None,
             lacked_at: None,
+            is_lacking: false,
             returns: None,
             is_admitted: false,
             has_its_records: false,
@@ -132,6 +136,7 @@ impl ServerLiveness {
             ahead_in: Vec::new(),
             is_newly_ahead: false,
             revoked_through: 0,
+            delay: Duration::ZERO,
             usage: Usage::default(),
             counters: MemberCounters::default(),
             scrub: ScrubProgress::default(),
@@ -228,6 +233,7 @@ pub(crate) struct Liveness {
     deleted_at: FxHashMap<VolumeId, Instant>,
     now: Instant,
     grace_period_end: Instant,
+    pub(crate) backlog: Backlog,
     /// When an admin last began to wait for the servers to be in sync.
     checked_at: Option<Instant>,
     /// Whether some server has yet to answer that check.
@@ -259,6 +265,7 @@ impl Liveness {
             grace_period_end: now
                 + MAX_SILENCE
                 + Duration::from_secs(registry.nodes.len() as u64 / NODES_PER_SECOND),
+            backlog: Backlog::default(),
             checked_at: None,
             is_checking: false,
         };
@@ -694,10 +701,8 @@ impl Liveness {
         &mut self,
         registry: &mut Registry,
         id: ServerId,
-        report: &MemberReport,
+        is_blank: bool,
     ) {
-        let mut shares = report.volumes.iter().flat_map(|it| &it.shares);
-        let is_blank = report.position == 0 && shares.all(|it| it.stored_parts == 0);
         self.server_mut(id).disk_changed_at = Some(self.now);
         self.server_mut(id).blank_since = self.now;
         registry.set_blank_disk(id, is_blank);
@@ -757,7 +762,7 @@ impl Liveness {
         state: &Registry,
         id: ServerId,
         link: Link,
-        report: HeartbeatReport,
+        (report, listing): (HeartbeatReport, Listing),
         responded_at: Option<Instant>,
     ) {
         if self[id].link != Some(link) {
@@ -765,44 +770,23 @@ impl Liveness {
         }
         let now = self.now;
         let server = self.server_mut(id);
-        let was_ahead_in = std::mem::take(&mut server.ahead_in);
-        match &report.dropped_volumes {
-            Some(_) if mutant!(keeps_dropped_volumes) => {}
-            Some(dropped) => dropped.iter().for_each(|it| _ = server.volumes.remove(it)),
-            None => server.volumes.clear(),
+        let was_ahead_in = std::mem::replace(&mut server.ahead_in, listing.ahead_in);
+        if let Some(dropped) = &report.dropped_volumes {
+            let dropped = dropped.iter().filter(|_| !mutant!(keeps_dropped_volumes));
+            dropped.for_each(|it| _ = server.volumes.remove(it));
+            server.volumes.extend(listing.volumes);
+        } else {
+            server.volumes = listing.volumes;
         }
-        server.takes_changes = true;
+        server.takes_changes = !listing.has_news;
         let lacks_parts = |it: &VolumeStatus| it.shares.iter().any(|it| it.lacking_parts > 0);
         // This spares most reports a look at the volumes that they leave out.
-        let may_lack_parts =
-            server.lacked_at == server.reported_at || report.member.volumes.iter().any(lacks_parts);
-        for mut status in report.member.volumes {
-            let known = state.volumes.get(&status.volume).map(|entry| &entry.record);
-            let has_new_epoch = |it: &ShareStatus| {
-                state
-                    .groups
-                    .get(&it.group)
-                    .is_none_or(|group| group.epoch < it.epoch)
-            };
-            let is_ahead = state.known_revision(status.volume) < status.revision
-                || status.revision > 0 && status.shares.iter().any(has_new_epoch);
-            if is_ahead && server.ahead_in.len() < MAX_WANTED {
-                server.ahead_in.push(status.volume);
-            }
-            server.takes_changes &= !is_ahead
-                && known.is_some_and(|it| {
-                    status.revision <= it.revision && status.shares.len() <= it.shares.len()
-                });
-            if let Some(known) = known {
-                status.shares.truncate(known.shares.len());
-                server.volumes.insert(status.volume, status);
-            }
-        }
+        let may_lack_parts = server.is_lacking || listing.lacks_parts;
 
         server.is_newly_ahead = !server.ahead_in.is_empty() && server.ahead_in != was_ahead_in;
-        let is_lacking = may_lack_parts && server.volumes().any(lacks_parts);
+        server.is_lacking = may_lack_parts && server.volumes().any(lacks_parts);
         let has_rebuilt = server.has_reported() && report.member.counters != server.counters;
-        if is_lacking || has_rebuilt || !report.member.is_admitted {
+        if server.is_lacking || has_rebuilt || !report.member.is_admitted {
             server.lacked_at = Some(now);
         }
         if server.link.replace(link).is_none() {
@@ -812,6 +796,7 @@ impl Liveness {
         server.spoke_after = responded_at;
         server.is_admitted = report.member.is_admitted;
         server.revoked_through = report.revoked_through;
+        server.delay = Duration::from_millis(report.member.delay_ms.into());
         server.usage = report.usage;
         server.counters = report.member.counters;
         server.scrub = report.scrub;

@@ -228,6 +228,11 @@ impl Records {
         !self.deferred.is_empty() || !self.line.is_empty()
     }
 
+    /// Whether more volumes have petitions than one turn takes. No host can bring that about alone.
+    pub(crate) fn has_line(&self) -> bool {
+        !self.line.is_empty()
+    }
+
     /// When the volume's log was made, if it is a shared one that takes writes.
     pub(crate) fn shared_at(&self, volume: VolumeId) -> Option<Instant> {
         self.shared_at.get(&volume).copied()

@@ -20,7 +20,6 @@ use crate::liveness::Liveness;
 use crate::new_volumes::Introductions;
 use crate::planner::Planner;
 use crate::registry::{Registry, most_used};
-use crate::report_limit::check_reports_have_room;
 use crate::spreading;
 
 /// The groups that volumes are to have, until their records do.
@@ -63,7 +62,6 @@ impl Regroupings {
         let is_near = present.iter().all(|it| nearby.contains(it));
         if (groups.len() < present.len() || !is_near && !added.is_empty())
             && added.iter().all(is_known)
-            && check_reports_have_room(registry, added.into_iter()).is_ok()
         {
             self.0.insert(id, groups);
             registry.want_record(id);

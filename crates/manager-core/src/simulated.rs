@@ -18,7 +18,7 @@ use stonework_map::{
 
 use crate::manager::{Intervention, Manager};
 use crate::overrides::Overrides;
-use crate::registry::State;
+use crate::registry::{LOOKUPS, State};
 use crate::requests::attachments;
 use crate::settings::Settings;
 use crate::steward::{StewardCommand, StewardReport};
@@ -80,6 +80,7 @@ pub struct Simulated {
     origin: Instant,
     commands: Vec<StewardCommand>,
     are_vote_checks_paused: bool,
+    lookups: u64,
 }
 
 impl Simulated {
@@ -106,6 +107,7 @@ impl Simulated {
             origin: now,
             commands: Vec::new(),
             are_vote_checks_paused: false,
+            lookups: 0,
         };
         simulated.advance(now);
         simulated
@@ -162,6 +164,22 @@ impl Simulated {
         self.are_vote_checks_paused = are_paused;
     }
 
+    /// Has the manager take each of its turns to have been so long.
+    pub fn set_turn_time(&mut self, time: Duration) {
+        self.manager.set_turn_time(time);
+    }
+
+    /// How often the manager has looked into its tables for its turns, since the last call.
+    pub fn take_lookups(&mut self) -> u64 {
+        std::mem::take(&mut self.lookups)
+    }
+
+    fn count(&mut self, work: impl FnOnce(&mut Manager)) {
+        LOOKUPS.take();
+        work(&mut self.manager);
+        self.lookups += LOOKUPS.take();
+    }
+
     /// Sets the wall clock back to 1970.
     pub fn reset_wall_clock(&mut self, now: Instant) {
         self.origin = now;
@@ -185,7 +203,7 @@ impl Simulated {
     /// Takes a request on a link that is owed no answer.
     pub fn handle_request(&mut self, link: u64, key: PublicKey, request: Request, now: Instant) {
         self.manager.set_wall_clock(now - self.origin);
-        self.manager.handle_request(link, key, request, now);
+        self.count(|it| it.handle_request(link, key, request, now));
     }
 
     /// The link has closed.
@@ -202,7 +220,7 @@ impl Simulated {
     /// Takes what the steward has to tell.
     pub fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
         self.manager.set_wall_clock(now - self.origin);
-        self.manager.handle_steward_report(report, now);
+        self.count(|it| it.handle_steward_report(report, now));
     }
 
     /// Does the work that is due, commits it, and returns the responses to send.
@@ -212,7 +230,7 @@ impl Simulated {
                 self.manager.handle_vote_check(check.run());
             }
         }
-        self.manager.advance(now);
+        self.count(|it| it.advance(now));
 
         let outputs = self.manager.take_outputs();
         for (key, value) in outputs.changes {

@@ -9,7 +9,7 @@
 //! The steward closes the logs that no holder will: a shared one, that of a detached volume,
 //! and that of a holder
 //! which is silent, or deaf to a demand. Time counts against a holder only from the demand, while a close
-//! could succeed, and while the manager answers its commits in time.
+//! could succeed, while the manager answers its commits in time, and [more slowly](crate::delays) under load.
 //! A correct holder loses only time by it, since it opens the volume again.
 //!
 //! A close that is interrupted begins again from nothing, and on slow disks it can outlast any fixed limit.
@@ -27,6 +27,7 @@ use stonework_control::{AttachmentId, Role};
 use stonework_map::{Barrier, Epoch, Generation, GroupId, Mode, PinId, ServerId, Volume, VolumeId};
 use stonework_mutant::mutant;
 
+use crate::delays::HoldersClock;
 use crate::exposures::Exposures;
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
@@ -139,6 +140,7 @@ impl Debt {
 /// What is remembered of a volume that is not idle, or has lately had a demand.
 #[derive(Default)]
 struct Watch {
+    clock: HoldersClock,
     /// Since when its holder has been found out of touch.
     silent_since: Option<Instant>,
     /// Since when a commit has been due, and could have been made.
@@ -173,6 +175,13 @@ impl Watch {
     fn note_stall(&mut self) {
         self.stalls = self.stalls.saturating_add(1);
         self.restart_deadlines();
+    }
+
+    fn put_off_deadlines(&mut self, by: Duration) {
+        let debts = (self.debt.iter_mut().map(|it| &mut it.1))
+            .chain(self.owed_pin.iter_mut().map(|it| &mut it.1));
+        let starts = self.silent_since.iter_mut().chain(&mut self.owing_since);
+        starts.chain(debts).for_each(|since| *since += by);
     }
 
     fn restart_deadlines(&mut self) {
@@ -771,6 +780,8 @@ impl Upkeep {
 
         let grace = self.holder_grace;
         let watch = self.watch(id);
+        let excused = (watch.clock).take_excused(registry, placer.liveness, volume, is_in_touch);
+        watch.put_off_deadlines(excused);
         let is_silent = !is_in_touch && !is_excused;
         watch.silent_since = is_silent.then(|| watch.silent_since.unwrap_or(now));
         watch.owing_since = (is_owing && !is_excused).then(|| watch.owing_since.unwrap_or(now));

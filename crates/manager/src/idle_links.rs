@@ -9,6 +9,11 @@ use std::collections::{BTreeMap, HashMap};
 use rustix::process::{Resource, getrlimit};
 use stonework_net::LinkId;
 
+/// A quarter of the descriptors are left for handshakes, the steward's links and files.
+pub(crate) fn max_links() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3
+}
+
 /// The links that have had their response, and have not asked again.
 #[derive(Default)]
 pub(crate) struct IdleLinks {
@@ -31,11 +36,9 @@ impl IdleLinks {
         }
     }
 
-    /// Those that must go, if the manager has so many links in all. A quarter of its descriptors are left for
-    /// handshakes, the steward's links and files.
+    /// Those that must go, if the manager has so many links in all.
     pub(crate) fn excess(&self, links: usize) -> Vec<LinkId> {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let excess = (links as u64).saturating_sub(descriptors / 4 * 3);
+        let excess = (links as u64).saturating_sub(max_links());
         Vec::from_iter(self.by_age.values().copied().take(excess as usize))
     }
 }

@@ -13,6 +13,7 @@ mod origin;
 mod service;
 mod steward_thread;
 mod vote_checkers;
+mod waiting_room;
 mod web;
 
 pub use backup::{BackupError, Contents, back_up, migrate, restore};

@@ -64,6 +64,8 @@ pub struct MemberReport {
     pub ballots: Vec<Ballot>,
     /// The proposals that follow its groups' records, so that any manager finishes what another has begun.
     pub group_proposals: Vec<Signed<GroupProposal>>,
+    /// How long the requests of commits and closes have lately waited for its disk.
+    pub delay_ms: u32,
 }
 
 /// What a server has of one volume.

@@ -24,6 +24,7 @@ mod ballots;
 mod call;
 mod catalogs;
 mod damaged;
+mod delay;
 mod grants;
 mod host;
 mod inherited;

@@ -18,6 +18,7 @@ use stonework_wire::{Ask, Body, Refusal, Reply, Request, Response, Shown};
 use crate::ballots::Ballots;
 use crate::call::{Call, convict};
 use crate::catalogs::{self, Catalogs};
+use crate::delay::Delay;
 use crate::host::Host;
 use crate::inherited::Inheritance;
 use crate::log::Log;
@@ -55,6 +56,7 @@ struct State {
     shares: RefCell<BTreeMap<(VolumeId, GroupId), Rc<Share>>>,
     summaries: RefCell<Summaries>,
     ballots: Ballots,
+    delay: Delay,
     /// Whether the disk was in doubt when they were last brought up to date.
     was_in_doubt: Cell<bool>,
     /// What has arrived while the records are being read. It is `None` afterwards.
@@ -72,6 +74,7 @@ impl Member {
             shares: RefCell::default(),
             summaries: RefCell::default(),
             ballots: Ballots::default(),
+            delay: Delay::new(context),
             was_in_doubt: Cell::default(),
             early: RefCell::new(Some(Vec::new())),
         });
@@ -164,17 +167,11 @@ impl Member {
     /// The server's groups that no volume's records would bring along, as far as they fit in a report.
     pub fn empty_groups(&self) -> Vec<Signed<Group>> {
         const MAX_GROUPS: usize = 128;
-        let volumes = self.0.host.records.volumes();
-        let used = BTreeSet::from_iter(
-            volumes
-                .iter()
-                .filter(|it| !it.is_deleted)
-                .flat_map(|it| &it.shares)
-                .map(|it| it.group),
-        );
-        let (groups, key) = (self.0.host.records.groups(), self.0.host.key.public());
-        let empty =
-            (groups.iter()).filter(|it| !used.contains(&it.id) && it.position_of(&key).is_some());
+        let (records, key) = (&self.0.host.records, self.0.host.key.public());
+        let is_live = |id| records.volume(id).is_some_and(|it| !it.is_deleted);
+        let is_used = |group| records.volumes_in(group).into_iter().any(is_live);
+        let groups = records.groups();
+        let empty = (groups.iter()).filter(|it| it.position_of(&key).is_some() && !is_used(it.id));
         empty
             .take(MAX_GROUPS)
             .map(|it| it.signed().clone())
@@ -242,7 +239,14 @@ impl State {
             Input::Request(reply_to, caller, request) => {
                 let id = request.id;
                 let ticket = Ticket { reply_to, id };
+                let is_timed = matches!(
+                    request.body,
+                    Body::Put { .. } | Body::Amend { .. } | Body::Fetch { .. }
+                );
                 match self.serve(caller, request) {
+                    Ok(answer) if is_timed => {
+                        self.responses.answer(ticket, self.delay.time(answer))
+                    }
                     Ok(answer) => self.responses.answer(ticket, answer),
                     Err(refusal) => self.responses.push(ticket, Err(refusal)),
                 }
@@ -622,12 +626,9 @@ impl State {
                 records.keep_group(group);
             }
         }
-        if !changed.is_empty() {
-            for record in records.volumes() {
-                if (record.shares.iter()).any(|share| changed.contains(&share.group)) {
-                    self.review_shares(&record);
-                }
-            }
+        let volumes = changed.into_iter().flat_map(|it| records.volumes_in(it));
+        for id in BTreeSet::from_iter(volumes) {
+            self.review_shares(&records.volume(id).expect("it has a record"));
         }
     }
 
@@ -790,6 +791,7 @@ impl State {
             counters: *host.counters.borrow(),
             ballots: self.ballots.durable(),
             group_proposals: host.records.group_proposals(),
+            delay_ms: self.delay.take_milliseconds(),
         })
     }
 

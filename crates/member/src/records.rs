@@ -4,7 +4,7 @@
 //! an older one, and have a deposed holder's log confirmed again.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
@@ -33,6 +33,8 @@ pub struct Records {
     stale: Stale,
     volumes: RefCell<BTreeMap<VolumeId, Kept>>,
     groups: RefCell<BTreeMap<GroupId, Verified<Group>>>,
+    /// The shares that the volumes' records name.
+    shares: RefCell<BTreeSet<(GroupId, VolumeId)>>,
     /// Only those for a revision above the record's, since a restored manager prefers a record.
     proposals: RefCell<BTreeMap<VolumeId, Verified<Proposal>>>,
     /// The last of each group. One counts only until the record that it follows is replaced.
@@ -50,6 +52,7 @@ impl Records {
             stale: stale.clone(),
             volumes: RefCell::default(),
             groups: RefCell::default(),
+            shares: RefCell::default(),
             proposals: RefCell::default(),
             group_proposals: RefCell::default(),
             deleted: RefCell::default(),
@@ -115,6 +118,12 @@ impl Records {
     pub fn volumes(&self) -> Vec<Verified<Volume>> {
         let volumes = self.volumes.borrow();
         volumes.values().map(|kept| kept.record.clone()).collect()
+    }
+
+    /// The volumes whose records name a share of the group.
+    pub fn volumes_in(&self, group: GroupId) -> Vec<VolumeId> {
+        let range = (group, VolumeId(0))..=(group, VolumeId(u64::MAX));
+        Vec::from_iter(self.shares.borrow().range(range).map(|&(_, id)| id))
     }
 
     pub fn group(&self, id: GroupId) -> Option<Verified<Group>> {
@@ -255,6 +264,11 @@ impl Records {
         }
         let mut volumes = self.volumes.borrow_mut();
         let old = volumes.remove(&record.id);
+        let mut shares = self.shares.borrow_mut();
+        for share in old.iter().flat_map(|it| &it.record.shares) {
+            shares.remove(&(share.group, record.id));
+        }
+        shares.extend(record.shares.iter().map(|it| (it.group, record.id)));
         let user = |record: &Volume| record.user.map(|user| user.key);
         self.recount(
             old.as_ref().and_then(|old| user(&old.record)),

@@ -22,13 +22,11 @@ impl ManagerClient {
     /// few seconds.
     pub fn heartbeat(&mut self, mut report: HeartbeatReport) -> Result<ManagerCommands, Error> {
         report.accusations.truncate(MAX_ACCUSATIONS);
-        reply!(
-            self.call(
-                &Request::Heartbeat(Box::new(report)),
-                Duration::from_secs(1)
-            ),
-            ManagerCommands
-        )
+        let mut reply = Reply::Done;
+        for page in report.into_pages(HeartbeatReport::PAGE_BYTES) {
+            reply = self.call(&Request::Heartbeat(page.into()), Duration::from_secs(1))?;
+        }
+        reply!(Ok::<_, Error>(reply), ManagerCommands)
     }
 }
 

@@ -51,6 +51,7 @@ impl Manager {
             }
             Event::ServerRemoved(server, key) => {
                 self.liveness.remove_server(server);
+                self.listings.forget(server);
                 self.heartbeats.remove_server(server);
                 self.suspects.forget_accuser(&key);
                 self.suspects.forget_suspect(&key);

@@ -9,6 +9,7 @@
 //! | [`Registry`] | all that has been decided, and the key that signs it | yes |
 //! | [`Liveness`], [`Watchers`] | which servers and nodes are up, and what they last said; the time | no |
 //! | [`Releases`] | which release each node runs | no |
+//! | [`Listings`] | the reports of which only some pages have come | no |
 //! | [`Heartbeats`] | what each server has yet to be told | no |
 //! | [`Records`] | the petitions that wait, and the proposals that are on their way | no |
 //! | [`VoteChecks`] | the commits whose signatures are being checked | no |
@@ -45,6 +46,7 @@ use crate::ballots;
 use crate::claims::Claims;
 use crate::confirmation::Revoked;
 use crate::heartbeats::Heartbeats;
+use crate::listing::Listings;
 use crate::liveness::Liveness;
 use crate::long_polls::{Link, LongPolls};
 use crate::planner::Planner;
@@ -120,6 +122,7 @@ pub struct Manager {
     liveness: Liveness,
     watchers: Watchers,
     releases: Releases,
+    listings: Listings,
     heartbeats: Heartbeats,
     records: Records,
     vote_checks: VoteChecks,
@@ -159,7 +162,8 @@ impl Manager {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
             releases: Releases::new(&registry),
-            heartbeats: Heartbeats::new(now),
+            listings: Listings::default(),
+            heartbeats: Heartbeats::new(&settings, now),
             records: Records::default(),
             vote_checks: VoteChecks::default(),
             quotas: Quotas::new(&registry),
@@ -208,6 +212,11 @@ impl Manager {
     /// Says how long a leader may be silent before another manager takes over.
     pub fn allow_for_takeover(&mut self, takeover: Duration) {
         self.liveness.allow_for_takeover(takeover);
+    }
+
+    /// Says how long the driver's last turn took, for which all that arrived meanwhile has had to wait.
+    pub fn set_turn_time(&mut self, time: Duration) {
+        self.liveness.backlog.turn_time = time;
     }
 
     /// Whether the link has a request that has had no response yet. It may not send another.
@@ -368,6 +377,7 @@ impl Manager {
             };
             self.polls.respond(link, response);
         }
+        (self.liveness.backlog).end_turn(self.records.has_line(), now);
     }
 
     // Outputs.

@@ -7,6 +7,7 @@ use stonework_map::{MemberReport, PublicKey, ServerId};
 use super::{Held, Manager};
 use crate::ballots;
 use crate::heartbeats::{self};
+use crate::listing::Listing;
 use crate::long_polls::Link;
 use crate::registry::{Capacity, Principal, RecordRef};
 
@@ -25,7 +26,7 @@ impl Manager {
         &mut self,
         link: Link,
         server: ServerId,
-        mut report: HeartbeatReport,
+        (mut report, listing): (HeartbeatReport, Listing),
     ) -> Result<(), Refusal> {
         let now = self.liveness.now();
         heartbeats::check_address(&report.address)?;
@@ -54,8 +55,8 @@ impl Manager {
                 server = entry.name,
                 "a server is back with an empty or different disk"
             );
-            self.liveness
-                .note_disk_change(&mut self.registry, server, &report.member);
+            let is_blank = report.member.position == 0 && !listing.stores_parts;
+            (self.liveness).note_disk_change(&mut self.registry, server, is_blank);
         }
         let entry = &self.registry.servers[&server];
         if has_come_up {
@@ -92,8 +93,14 @@ impl Manager {
             (self.recovery.deletions).handle_report(&self.registry, server, is_new_link, &report);
         let answers = std::mem::take(&mut report.member.ballots);
         let proposals = std::mem::take(&mut report.member.group_proposals);
-        self.liveness
-            .handle_report(&self.registry, server, link, report, responded_at);
+        let listed = listing.volumes.len();
+        (self.liveness).handle_report(
+            &self.registry,
+            server,
+            link,
+            (report, listing),
+            responded_at,
+        );
         if ballots::handle_report(
             &mut self.registry,
             &self.liveness,
@@ -117,9 +124,13 @@ impl Manager {
         }
         let admission =
             admission.filter(|_| !self.liveness.awaits_former_disk(&self.registry, server));
-        let until =
-            self.heartbeats
-                .handle_report(&self.registry, &self.liveness, server, link, admission);
+        let until = self.heartbeats.handle_report(
+            &self.registry,
+            &self.liveness,
+            (server, link),
+            listed,
+            admission,
+        );
         self.polls.hold(link, until, Held::Heartbeat(server));
         (self.liveness).note_records_received(server, self.heartbeats.has_sent_records(server));
         if !is_enrolled {

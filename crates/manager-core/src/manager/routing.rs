@@ -75,8 +75,13 @@ impl Manager {
         };
 
         match (principal, request) {
-            (Some(Principal::Server(server)), Request::Heartbeat(report)) => {
-                self.handle_report(link, server, *report)?;
+            (Some(Principal::Server(server)), Request::Heartbeat(mut report)) => {
+                let listing =
+                    (self.listings).handle_page(&self.registry, (server, link), &mut report)?;
+                let Some(listing) = listing else {
+                    return Ok(Some(Reply::Done));
+                };
+                self.handle_report(link, server, (*report, listing))?;
                 if self.probation.review(&self.registry, &self.liveness)
                     && !self.registry.doubts_admins()
                 {

@@ -111,10 +111,11 @@ impl Plan<'_> {
         self.quotas.withhold_spare_space(false);
 
         self.review_frozen_groups();
+        // Vouching looks at each volume of a group, so it is left until there is something to do.
         let vouched = self
             .registry
             .all_groups()
-            .filter(|it| !self.registry.is_changing(it.id))
+            .filter(|it| !self.registry.is_changing(it.id) && self.is_unsettled(it, is_outage))
             .filter(|it| self.liveness.vouches_for(self.registry, it));
         let mut groups = Vec::from_iter(vouched.map(|group| group.id));
         let mut copying = BTreeMap::new();
@@ -156,8 +157,18 @@ impl Plan<'_> {
 
         // A server that has yet to report to this process would be passed over, and the moves then undone.
         if !self.liveness.expects_servers(self.registry) {
-            groups.iter().for_each(|&id| self.even_out(&mut loads, id));
+            for id in Vec::from_iter(self.registry.all_groups().map(|it| it.id)) {
+                self.even_out(&mut loads, id);
+            }
         }
+    }
+
+    /// Whether the group may need another record, and not only for the sake of balance.
+    fn is_unsettled(&self, group: &Group, is_outage: bool) -> bool {
+        group.former.is_some()
+            || self.memory.stalled.contains_key(&group.id)
+            || self.registry.has_old_address(group)
+            || !self.leavers(group.id, is_outage).is_empty()
     }
 
     /// A [frozen](crate::registry) group cannot move. So an empty one ends, in place of a move that an admin asks for.
@@ -583,7 +594,7 @@ impl Plan<'_> {
 
     /// Moves the shard of the group's fullest or most loaded member, if another server is much less so.
     fn even_out(&mut self, loads: &mut Loads, id: GroupId) {
-        let group = self.registry.group(id).clone();
+        let group = self.registry.groups[&id].clone();
         if group.former.is_some() || self.registry.is_changing(id) {
             return;
         }
@@ -623,6 +634,7 @@ impl Plan<'_> {
                 eligible.find(|&it| self.is_free(loads, it) && self.has_room(&group, it))
                 && self.may_even_out(&group, fill.map(|_| leaver))
                 && self.has_heard_since_arrival(&group, target)
+                && self.liveness.vouches_for(self.registry, &group)
             {
                 let cause = fill.map_or(Cause::Rebalance, Cause::Overfull);
                 return self.make_move(loads, cause, &group, position, target);

@@ -10,14 +10,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rustc_hash::FxHashMap;
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
-use crate::registry::{GroupVolumes, Intent, Registry, members};
+use crate::registry::{Intent, Registry, members};
 use crate::space::{SpaceModel, USUAL_WEIGHT};
 use crate::ties::placement_hash;
 use crate::{names, quotas};
@@ -74,6 +74,15 @@ struct Burden {
     uses: usize,
 }
 
+/// A group that could take the volume.
+struct Candidate {
+    id: GroupId,
+    /// What has been promised of it to other volumes.
+    bytes: u128,
+    /// Where [`Placer::seats`] has its members.
+    seats: Range<usize>,
+}
+
 /// Chooses the groups of one volume that is new, or grows. Its figures are scaled to a server of the usual size.
 /// They are not kept in vectors, since the ids of servers leap at each start.
 pub(super) struct Placer<'a> {
@@ -82,6 +91,9 @@ pub(super) struct Placer<'a> {
     space: &'a SpaceModel,
     code: Code,
     burdens: FxHashMap<ServerId, Burden>,
+    /// In the order of their ids. A fleet has thousands, which are ranked for each group that a volume gets.
+    pool: Vec<Candidate>,
+    seats: Vec<ServerId>,
     mean_bytes: u128,
     chosen: Vec<GroupId>,
 }
@@ -95,8 +107,20 @@ impl<'a> Placer<'a> {
     ) -> Self {
         let servers = registry.servers.keys();
         let mut burdens: FxHashMap<_, _> = servers.map(|&it| (it, Burden::default())).collect();
+        let (mut pool, mut seats) = (Vec::new(), Vec::new());
+        let may_be_lost = registry.servers.values().any(|it| it.is_given_up);
         for (group, volumes) in registry.groups_with_volumes() {
-            let is_in_pool = group.code == code && takes_volumes(registry, liveness, group);
+            let is_lost = may_be_lost && liveness.is_lost(registry, group);
+            let is_in_pool = group.code == code && !is_lost && takes_volumes(registry, group);
+            if is_in_pool {
+                let first = seats.len();
+                seats.extend(members(group));
+                pool.push(Candidate {
+                    id: group.id,
+                    bytes: volumes.bytes,
+                    seats: first..seats.len(),
+                });
+            }
             for server in members(group) {
                 let burden = burdens.entry(server).or_default();
                 burden.promised_bytes += volumes.bytes;
@@ -120,6 +144,8 @@ impl<'a> Placer<'a> {
             space,
             code,
             burdens,
+            pool,
+            seats,
             mean_bytes: all_bytes * USUAL_WEIGHT as u128 / total_weight as u128,
             chosen: Vec::new(),
         }
@@ -312,22 +338,20 @@ impl<'a> Placer<'a> {
     /// Of the groups that can take writes and have fewest members that are too full, the one whose
     /// members the volume uses least so far, and then hold least.
     fn lightest_group(&self) -> Option<GroupId> {
-        let rank = |(group, volumes): (&Group, &GroupVolumes)| {
+        let rank = |group: &Candidate| {
             let (mut overfull, mut overlap, mut bytes) = (0, 0, 0);
-            for burden in self.burdens_of(group) {
+            for server in &self.seats[group.seats.clone()] {
+                let burden = &self.burdens[server];
                 overfull += usize::from(burden.is_overfull);
                 overlap += burden.uses;
                 // A group's own bytes count twice, so that groups stay alike, and with them the work of
                 // a move.
-                bytes += burden.promised_bytes + volumes.bytes;
+                bytes += burden.promised_bytes + group.bytes;
             }
             Reverse((overfull, overlap, bytes, group.id))
         };
-        let pool = self
-            .registry
-            .groups_with_volumes()
-            .filter(|(group, _)| self.is_eligible(group));
-        let mut heap = BinaryHeap::from_iter(pool.map(rank));
+        let unused = self.pool.iter().filter(|it| !self.chosen.contains(&it.id));
+        let mut heap = BinaryHeap::from_iter(unused.map(rank));
 
         let ranked = std::iter::from_fn(|| heap.pop());
         let ranked = ranked.map(|Reverse((.., id))| self.registry.group(id));
@@ -339,9 +363,11 @@ impl<'a> Placer<'a> {
     }
 
     fn is_eligible(&self, group: &Group) -> bool {
-        group.code == self.code
-            && !self.chosen.contains(&group.id)
-            && takes_volumes(self.registry, self.liveness, group)
+        let is_in_pool = self
+            .pool
+            .binary_search_by_key(&group.id, |it| it.id)
+            .is_ok();
+        is_in_pool && !self.chosen.contains(&group.id)
     }
 
     fn is_spread(&self, group: &Group) -> bool {
@@ -390,9 +416,8 @@ impl<'a> Placer<'a> {
     }
 }
 
-fn takes_volumes(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
-    !liveness.is_lost(registry, group)
-        && !registry.is_narrowing(group)
+fn takes_volumes(registry: &Registry, group: &Group) -> bool {
+    !registry.is_narrowing(group)
         && (!registry.is_frozen(group.id) || stonework_mutant::mutant!(places_in_frozen_groups))
 }
 

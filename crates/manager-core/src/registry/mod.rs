@@ -56,8 +56,8 @@ pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::namesakes::provisional_node_name;
 pub(crate) use self::nodes::most_used;
 pub(crate) use self::state::{
-    ApiTokenEntry, AttachmentEntry, Capacity, Intent, NodeEntry, ServerEntry, Target, TokenEntry,
-    VolumeEntry, log_members, members, next, sources,
+    ApiTokenEntry, AttachmentEntry, Capacity, Intent, LOOKUPS, NodeEntry, ServerEntry, Target,
+    TokenEntry, VolumeEntry, log_members, members, next, sources,
 };
 pub use self::state::{Meta, State};
 pub(crate) use self::terms::{MAX_TERM, term_of};

@@ -7,6 +7,7 @@
 //! A row's key is one byte that names its table, then the entry's key in Borsh. Its value is the
 //! entry in Borsh, so the order of the fields and variants in this file is part of the format.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -501,6 +502,11 @@ pub(crate) struct RetiredKey {
     pub(crate) server: Option<ServerId>,
 }
 
+thread_local! {
+    /// Every look at a volume, a group or a node begins with one. So tests count a manager's work by these.
+    pub(crate) static LOOKUPS: Cell<u64> = const { Cell::new(0) };
+}
+
 /// A map that cannot be changed without the change being noted.
 pub(crate) struct Table<K, V> {
     tag: u8,
@@ -512,6 +518,7 @@ impl<K, V> Deref for Table<K, V> {
     type Target = BTreeMap<K, V>;
 
     fn deref(&self) -> &Self::Target {
+        LOOKUPS.with(|it| it.update(|count| count.wrapping_add(1)));
         &self.entries
     }
 }

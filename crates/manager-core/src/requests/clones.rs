@@ -14,7 +14,6 @@ use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
 use crate::registry::{Registry, log_members};
-use crate::report_limit::check_reports_have_room;
 use crate::status::parent_of;
 
 pub(crate) fn create(
@@ -70,8 +69,6 @@ pub(crate) fn create(
             "run `stonework volume flatten {volume}`, and clone a later snapshot"
         )));
     }
-    let inherited = ancestors.iter().flat_map(|it| &it.catalogs);
-    check_reports_have_room(registry, inherited.map(|&(group, _)| group))?;
 
     let spec = VolumeSpec {
         name: name.clone(),

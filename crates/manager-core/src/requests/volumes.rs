@@ -21,7 +21,6 @@ use crate::planner::Planner;
 use crate::planner::default_code::default_code;
 use crate::quotas::Quotas;
 use crate::registry::{Intent, Registry, members};
-use crate::report_limit::check_reports_have_room;
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -156,8 +155,6 @@ pub(super) fn place(
         nearby,
     )?;
 
-    check_reports_have_room(registry, groups.iter().copied())?;
-
     let id = registry.next_volume_id();
     if placement.grow_to_bytes <= size_bytes {
         planner.note_groups(id, size_bytes, groups.len());
@@ -222,7 +219,7 @@ pub(crate) fn resize(
             volume.record.code,
             size_bytes - volume.size_bytes,
         )?;
-        let added = groups_to_add(registry, liveness, planner, id, size_bytes)?;
+        let added = planner.spread_volume(registry, liveness, id, size_bytes)?;
         if !force {
             check_room_to_grow(registry, liveness, id, size_bytes, &added)?;
         }
@@ -232,24 +229,12 @@ pub(crate) fn resize(
     Ok(id)
 }
 
-fn groups_to_add(
-    registry: &mut Registry,
-    liveness: &Liveness,
-    planner: &mut Planner,
-    id: VolumeId,
-    size_bytes: u64,
-) -> Result<Vec<GroupId>, Refusal> {
-    let mut added = planner.spread_volume(registry, liveness, id, size_bytes)?;
-    added.retain(|&it| check_reports_have_room(registry, [it].into_iter()).is_ok());
-    Ok(added)
-}
-
 /// A new size does not wait for its groups, so a recovery may find the one without the others.
 pub(crate) fn spread_grown(registry: &mut Registry, liveness: &Liveness, planner: &mut Planner) {
     for id in registry.take_grown() {
         let size_bytes = registry.volumes[&id].size_bytes;
         if !registry.is_deleted(id)
-            && let Ok(added) = groups_to_add(registry, liveness, planner, id, size_bytes)
+            && let Ok(added) = planner.spread_volume(registry, liveness, id, size_bytes)
         {
             registry.want_size(id, size_bytes, added);
         }

@@ -19,6 +19,7 @@ fn report(volume: &Volume, number: u64, incarnation: u128) -> HeartbeatReport {
     HeartbeatReport {
         address: "liar:1".into(),
         member: MemberReport {
+            delay_ms: number as u32,
             ballots: Vec::new(),
             group_proposals: Vec::new(),
             incarnation: Incarnation(incarnation),

@@ -1,6 +1,5 @@
 //! Among so many volumes that each has its turn for a review only now and then, nobody waits for that turn.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stonework_control::Role;
@@ -41,7 +40,7 @@ fn the_snapshot_of_a_dead_holder_does_not_wait_for_its_turn() {
 }
 
 #[test]
-fn a_new_leader_sends_a_known_record_only_to_the_members_of_its_log() {
+fn a_new_leader_sends_no_record_that_a_server_has_and_speaks_for() {
     let mut world = World::new(12);
     world.create_on(A, "v", 1024 * MIB);
     world.run(10 * SECOND);
@@ -52,8 +51,9 @@ fn a_new_leader_sends_a_known_record_only_to_the_members_of_its_log() {
 
     world.restart_manager();
     world.run(10 * SECOND);
-    let receivers = (0..12).filter(|&it| world.servers[it].received_records > 0);
-    assert_eq!(BTreeSet::from_iter(receivers), world.log_of("v"));
+    assert!(world.servers.iter().all(|it| it.received_records == 0));
+    world.write(A, "v", 0, 4096, 1).unwrap();
+    world.wait_ok();
 }
 
 #[test]

@@ -31,6 +31,9 @@ pub const MIB: u64 = 1 << 20;
 /// Whatever takes longer than this has stalled.
 const PATIENCE: Duration = Duration::from_secs(600);
 
+/// So few that the reports of any test with some volumes have several pages.
+pub const REPORT_PAGE_BYTES: usize = 1024;
+
 /// The gateways.
 pub const A: usize = 0;
 pub const B: usize = 1;
@@ -88,6 +91,7 @@ pub struct Server {
     report_at: Option<Instant>,
     last: ManagerCommands,
     abridger: Abridger,
+    unsent_pages: std::vec::IntoIter<HeartbeatReport>,
     /// Its last report, before that was abridged.
     pub report: HeartbeatReport,
     /// How many statuses of volumes it has sent.
@@ -296,6 +300,7 @@ impl World {
             report_at: None,
             last: ManagerCommands::default(),
             abridger: Abridger::default(),
+            unsent_pages: Default::default(),
             report: HeartbeatReport::default(),
             sent_statuses: 0,
             received_records: 0,
@@ -1262,7 +1267,13 @@ impl World {
         server.report = report.clone();
         let report = server.abridger.abridge(report);
         server.sent_statuses += report.member.volumes.len();
+        server.unsent_pages = report.into_pages(REPORT_PAGE_BYTES).into_iter();
+        self.send_page(index);
+    }
 
+    fn send_page(&mut self, index: usize) {
+        let server = &mut self.servers[index];
+        let report = server.unsent_pages.next().unwrap();
         let (link, key) = (server.link, server.key.public());
         let link = self.send(
             link,
@@ -1382,6 +1393,9 @@ impl World {
     }
 
     fn handle_commands(&mut self, index: usize, response: Response) {
+        if response == Ok(Reply::Done) {
+            return self.send_page(index);
+        }
         let server = &mut self.servers[index];
         let Ok(Reply::ManagerCommands(mut commands)) = response else {
             let is_forgotten = response.is_err_and(|it| Abridger::calls_for_whole(it.kind));

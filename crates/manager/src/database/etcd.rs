@@ -13,8 +13,14 @@
 //! sender last saw. No head is ever written twice. That one rule is the election, the fence, and
 //! what makes it safe to send a transaction again. Timers decide only when another manager tries to
 //! take over.
+//!
+//! So the head also names one version of the rows. A manager that waits begins to read them as soon as
+//! the leader is late, and has them when the takeover is due. They are the state if the head that it
+//! then replaces is the one that it has read with them.
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +50,10 @@ const CHANGE_BYTES: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// The least time between two proofs of the lead, so that many requests share each.
 const MIN_CONFIRM_INTERVAL: Duration = Duration::from_millis(5);
+/// A leader shows so often within the time for a takeover that it is alive.
+const SIGNS_PER_TAKEOVER: u32 = 5;
+/// It is late once a sign is this much overdue.
+const LATENESS: Duration = Duration::from_millis(500);
 
 /// In JSON, for an operator to read.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,8 +74,30 @@ impl Head {
     }
 }
 
+/// All the rows, and the head that they had.
+type Version = (Option<Head>, Vec<Row>);
+
+/// A reading of the rows on a thread of its own, for a takeover from this head.
+struct ReadAhead {
+    head: Head,
+    thread: JoinHandle<Result<Version, DatabaseError>>,
+}
+
+impl ReadAhead {
+    /// Without a thread to spare, the rows are read after the takeover.
+    fn begin(config: EtcdConfig, head: Head) -> Option<Self> {
+        let read = move || Etcd::new(&config)?.load_as_of_now();
+        let thread = thread::Builder::new().name("standby".into()).spawn(read);
+        thread.ok().map(|thread| Self { head, thread })
+    }
+}
+
 pub(crate) struct Etcd {
+    config: EtcdConfig,
     client: Client,
+    read_ahead: Option<ReadAhead>,
+    /// The head that this manager has replaced to take the lead.
+    predecessor: Option<Head>,
     head_key: Vec<u8>,
     rows: Vec<u8>,
     staged: Vec<u8>,
@@ -90,6 +122,9 @@ impl Etcd {
             // A member that hangs must leave time to ask the next before another manager takes
             // over.
             client: Client::new(config, takeover * 2 / 5)?,
+            config: config.clone(),
+            read_ahead: None,
+            predecessor: None,
             head_key: key("head"),
             rows: key("rows/"),
             staged: key("staged/"),
@@ -123,7 +158,7 @@ impl Etcd {
                     if Instant::now() < deadline || attempts < self.client.member_count() =>
                 {
                     tracing::debug!("trying again: {error}");
-                    std::thread::sleep(RETRY_PAUSE);
+                    thread::sleep(RETRY_PAUSE);
                 }
                 outcome => return outcome,
             }
@@ -227,7 +262,7 @@ impl Etcd {
         }
     }
 
-    fn load_as_of_now(&mut self) -> Result<Vec<Row>, DatabaseError> {
+    fn load_as_of_now(&mut self) -> Result<Version, DatabaseError> {
         let (head, revision) = self.read_head()?;
         let mut rows =
             BTreeMap::from_iter(self.read_all(self.rows.clone(), PAGE_ROWS, revision)?);
@@ -242,7 +277,41 @@ impl Etcd {
                 None => rows.remove(&key),
             };
         }
-        Ok(rows.into_iter().collect())
+        Ok((head, rows.into_iter().collect()))
+    }
+
+    /// Begins to read the rows if the leader is late, and drops those of an earlier head. A slow leader must not
+    /// have etcd read more than once at a time.
+    fn review_read_ahead(&mut self) {
+        (self.read_ahead).take_if(|it| Some(it.head) != self.head && it.thread.is_finished());
+        if let (Some(head), Some(_), None) = (self.head, self.takeover_at(), &self.read_ahead) {
+            tracing::info!("the leader is late, so this manager reads the state");
+            self.read_ahead = ReadAhead::begin(self.config.clone(), head);
+        }
+    }
+
+    #[cfg(test)]
+    pub(super) fn read_ahead_now(&mut self) {
+        let ahead = ReadAhead::begin(self.config.clone(), self.head.unwrap()).unwrap();
+        while !ahead.thread.is_finished() {
+            thread::sleep(RETRY_PAUSE);
+        }
+        self.read_ahead = Some(ahead);
+    }
+
+    /// The rows that were read ahead, if they are those with which this manager's lead began.
+    pub(super) fn take_read_ahead(&mut self) -> Result<Option<Vec<Row>>, DatabaseError> {
+        let predecessor = self.predecessor.take();
+        let ahead = self.read_ahead.take();
+        let Some(ahead) = ahead.filter(|it| Some(it.head) == predecessor) else {
+            return Ok(None);
+        };
+        while !ahead.thread.is_finished() {
+            self.confirm(false)?;
+            thread::sleep(MIN_CONFIRM_INTERVAL);
+        }
+        let version = ahead.thread.join().unwrap_or_else(|it| resume_unwind(it));
+        Ok((version.ok()).and_then(|(head, rows)| (head == predecessor).then_some(rows)))
     }
 
     fn read_staged(&mut self, revision: u64) -> Result<Vec<Change>, DatabaseError> {
@@ -310,6 +379,7 @@ impl Database for Etcd {
             && !self.leads()
             && self.head_since.elapsed() < self.takeover
         {
+            self.review_read_ahead();
             return Ok(false);
         }
 
@@ -327,6 +397,7 @@ impl Database for Etcd {
             },
             &[],
         )?;
+        self.predecessor = head;
         let committed = if staged {
             self.read_staged(0)?
         } else {
@@ -335,20 +406,29 @@ impl Database for Etcd {
         self.unstage(&committed).map(|()| true)
     }
 
+    fn takeover_at(&self) -> Option<Instant> {
+        let is_late = self.head_since.elapsed() >= self.takeover / SIGNS_PER_TAKEOVER + LATENESS;
+        (is_late && self.head.is_some() && !self.leads()).then(|| self.head_since + self.takeover)
+    }
+
     fn load(&mut self) -> Result<Vec<Row>, DatabaseError> {
         if self.leads() {
-            return self.read_all(self.rows.clone(), PAGE_ROWS, 0);
+            return match self.take_read_ahead()? {
+                Some(rows) => Ok(rows),
+                None => self.read_all(self.rows.clone(), PAGE_ROWS, 0),
+            };
         }
         for _ in 1..MAX_LOADS {
             match self.load_as_of_now() {
                 Err(DatabaseError::Compacted) => {}
-                outcome => return outcome,
+                outcome => return Ok(outcome?.1),
             }
         }
-        self.load_as_of_now()
+        Ok(self.load_as_of_now()?.1)
     }
 
     fn commit(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {
+        self.predecessor = None;
         if batches(changes, MAX_CHANGES).len() <= 1 {
             return self.apply(changes);
         }
@@ -359,7 +439,7 @@ impl Database for Etcd {
 
     fn confirm(&mut self, is_responding: bool) -> Result<(), DatabaseError> {
         // The other managers take over unless the head keeps changing.
-        if self.head_since.elapsed() >= self.takeover / 5 {
+        if self.head_since.elapsed() >= self.takeover / SIGNS_PER_TAKEOVER {
             return self.step(|_| {}, &[]);
         }
         if !is_responding {
@@ -375,7 +455,7 @@ impl Database for Etcd {
     }
 
     fn pace(&self) {
-        std::thread::sleep(MIN_CONFIRM_INTERVAL.saturating_sub(self.confirmed_at.elapsed()));
+        thread::sleep(MIN_CONFIRM_INTERVAL.saturating_sub(self.confirmed_at.elapsed()));
     }
 
     fn resign(&mut self) {

@@ -5,6 +5,7 @@
 //! nothing waits for proof of the lead.
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use stonework_manager_core::LoadError;
 pub(crate) use stonework_manager_core::{Change, Row};
@@ -15,6 +16,11 @@ pub(crate) trait Database: Send {
     /// Takes the lead if nobody else has it. A manager that waits calls this several times a
     /// second.
     fn try_lead(&mut self) -> Result<bool, DatabaseError>;
+
+    /// When [`Self::try_lead`] will succeed, if the leader has missed its sign of life and stays silent.
+    fn takeover_at(&self) -> Option<Instant> {
+        None
+    }
 
     /// Every row, as of one moment.
     fn load(&mut self) -> Result<Vec<Row>, DatabaseError>;

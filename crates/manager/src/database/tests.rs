@@ -226,6 +226,34 @@ fn a_commit_far_over_the_limits_of_etcd_is_all_or_nothing() {
 }
 
 #[test]
+fn a_standby_has_the_rows_of_the_leader_that_it_replaces_and_never_earlier_ones() {
+    let member = Member::start();
+    let mut first = leader(member.address);
+    first.commit(&set("one")).unwrap();
+
+    // This one has read the rows when the leader turns out to be alive.
+    let mut second = Etcd::new(&EtcdConfig {
+        takeover_seconds: 3600.try_into().unwrap(),
+        ..config(member.address)
+    })
+    .unwrap();
+    assert!(!second.try_lead().unwrap());
+    second.read_ahead_now();
+    first.commit(&set("two")).unwrap();
+    first.resign();
+    assert!(second.try_lead().unwrap());
+    assert_eq!(second.load().unwrap(), holding("two"));
+
+    let mut third = Etcd::new(&config(member.address)).unwrap();
+    assert!(!third.try_lead().unwrap());
+    third.read_ahead_now();
+    while !third.try_lead().unwrap() {
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(third.take_read_ahead().unwrap().unwrap(), holding("two"));
+}
+
+#[test]
 fn a_flood_of_commits_does_not_pile_up_history() {
     let member = Member::start();
     let mut etcd = leader(member.address);

@@ -161,7 +161,7 @@ impl Host {
 fn persist<T>(mut call: impl FnMut() -> Result<T, stonework_control::Error>) -> Result<T> {
     loop {
         match call() {
-            Err(error) if error.declined() == Declined::Unreachable => thread::sleep(RETRY_PAUSE),
+            Err(error) if error.declined() != Declined::Detached => thread::sleep(RETRY_PAUSE),
             outcome => return Ok(outcome?),
         }
     }

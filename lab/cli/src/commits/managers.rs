@@ -1,6 +1,7 @@
 //! The managers' processes, which are the only real nodes.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 use std::net::Ipv4Addr;
 use std::process::Command;
 
@@ -86,15 +87,19 @@ impl Managers {
         self.client(self.admin.clone()).with_timeout(PATIENCE)
     }
 
-    /// A lone manager is started again at once.
-    pub(super) fn kill_leader(&mut self) -> Result<()> {
+    /// A lone manager is started again at once. Returns the successor's log, from now on.
+    pub(super) fn kill_leader(&mut self) -> Result<File> {
+        let successor = format!("{}.log", self.processes.len() - 1);
+        let mut log = File::open(self.directory.path().join(successor))?;
+        log.seek(SeekFrom::End(0))?;
+
         let leader = self.processes.remove(0);
         leader.signal(Signal::KILL)?;
         ensure!(leader.wait(PATIENCE), "the manager does not die");
         if self.processes.is_empty() {
             self.launch(0)?;
         }
-        Ok(())
+        Ok(log)
     }
 
     /// What the leader has used so far: in its loop, and in all its threads.

@@ -4,6 +4,7 @@
 //! sees. So here the servers and hosts are stand-ins that store nothing. They have real keys and links, and
 //! send the manager what real ones would.
 
+mod failover;
 mod host;
 mod managers;
 mod server;
@@ -18,6 +19,7 @@ use stonework_control::{Health, ManagerClient, Role, VolumeSpec};
 use stonework_dev::wait_until;
 use stonework_map::{Access, Code, NodeKey};
 
+use self::failover::Failover;
 use self::managers::Managers;
 pub use self::worker::run_worker;
 use self::worker::{Job, MAX_HOSTS, Seed, Worker};
@@ -109,8 +111,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     workers.iter_mut().try_for_each(Worker::begin_commits)?;
     step("commits", &managers, wait)?;
     step("top", &managers, &mut || watch_like_top(&mut admin, length))?;
-    managers.kill_leader()?;
-    step("failover", &managers, wait)?;
+    let failover = Failover::begin(managers.kill_leader()?);
+    step("failover", &managers, &mut || {
+        failover.follow(arguments.servers, &mut admin)?;
+        thread::sleep(length.saturating_sub(failover.age()));
+        Ok(())
+    })?;
     step("after", &managers, wait)?;
     wait_for("the commits to go on", || {
         Ok(tally.lock().unwrap().times.len() >= hosts.len().min(arguments.rate as usize))
