@@ -13,3 +13,6 @@ With that mended, the same target found a write that failed as full on empty dis
 
 **Test.** `a_sharers_write_ends_though_the_log_that_it_has_had_fenced_is_opened_again` takes a write through such a log, **but passes without the fix,** as did twelve variants of it. The hang needs the request to wake before the sharer's own task, and the refusal needs a quota at its limit.
 So only the target's schedules of that day showed the two: seeds 1000000020928 and 1000000017139, with their tampering, failed in turn and pass now.
+
+`a_sharers_write_ends_though_it_begins_just_as_its_log_is_opened_again` came later, and fails with the first half of the fix undone. It queues the write on a paused host ahead of the record.
+Six simpler forms passed either way. A sharer's own demand for a close is stored, and a member's restart brings a close too, so the manager ended the hang unasked. The refusal still has no test of its own.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
 use stonework_manager_core::Provenance;
+use stonework_map::Petition;
 
 use crate::clones::roll_back;
 use crate::world::*;
@@ -175,6 +176,60 @@ fn a_sharers_write_ends_though_the_log_that_it_has_had_fenced_is_opened_again() 
     assert_eq!(world.record("v").log.id, log);
 
     (0..2).for_each(|index| world.start(index));
+    world.wait_for(write).unwrap();
+}
+
+/// The write runs before the sharer's own task does, and so finds the handle that the fence has ended.
+#[test]
+fn a_sharers_write_ends_though_it_begins_just_as_its_log_is_opened_again() {
+    let mut world = World::with_volume(6);
+    world.detach("v");
+    world.wait_ok();
+    world.share(B, "v");
+    check(&mut world);
+    let log = world.record("v").log.id;
+    let attachment = world.find(B, "v").unwrap().attachment;
+    let copy = world.manager.copy();
+
+    // A restore fences the log, and leaves no demand for a close that would outlast the fence.
+    (0..2).for_each(|index| world.servers[index].disk_delay = SECOND);
+    world.start_manager_on(copy, Provenance::Backup);
+    world.run(10 * SECOND);
+    world.resume(false).unwrap();
+    world.run_until(|world| world.record("v").log.is_fenced);
+
+    // A host refreshes its records when its attachments change.
+    let refresh = |world: &mut World, other: &str| {
+        world.create(other, 1 << 20).unwrap();
+        world.attach(B, other, false).unwrap();
+        world.run(SECOND / 4);
+    };
+    refresh(&mut world, "w");
+    // The first request that waits wakes the sharer's task, so that must not be the write.
+    let _read = world.request(
+        B,
+        "v",
+        stonework_volume::Request::Read {
+            offset: 0,
+            length: 4096,
+        },
+    );
+    world.run(SECOND / 10);
+    assert!(world.record("v").log.is_fenced);
+
+    world.hosts[B].is_paused = true;
+    let (offset, data) = (1 << 20, vec![2; 4096].into());
+    let write = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.hold_heartbeats(10 * SECOND);
+    world.petition(B, &attachment, Petition::Share).unwrap();
+    assert!(!world.record("v").log.is_fenced);
+    refresh(&mut world, "x");
+    assert_eq!(world.credentials("v").demands.retire, None);
+
+    // This manager would soon close the log for its own reasons, which would hide a wish that was never sent.
+    world.hosts[B].is_paused = false;
+    world.run(5 * SECOND);
+    assert_eq!(world.credentials("v").demands.retire, Some(log));
     world.wait_for(write).unwrap();
 }
 
