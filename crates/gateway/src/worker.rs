@@ -443,8 +443,9 @@ impl Worker {
                 let rest = (REST_PER_CLOSE * (now - forced_at)).min(MAX_REST);
                 self.rest_until = self.rest_until.max(now + rest);
             }
-            let is_sharer = self.sessions[&in_flight.session].session.is_sharer();
-            if (is_sharer || !self.is_overdue(&in_flight, now))
+            let session = &self.sessions[&in_flight.session].session;
+            if (session.outwaits_full_disks(&in_flight.ticket.request)
+                || !self.is_overdue(&in_flight, now))
                 && !self.is_unwanted(&in_flight)
                 && !in_flight.ticket.progress.is_in_doubt()
             {

@@ -171,6 +171,32 @@ fn a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed() {
 }
 
 #[test]
+fn a_clones_trim_waits_for_room_and_does_not_fail() {
+    let cluster = cluster_with_disks(&[32; 6]);
+    let mut disk = cluster.disk();
+    let mut image = Region::filled(&mut disk, 0..MIB);
+    cluster.command("snap create vol0@s").succeeds();
+    cluster.command("volume clone vol0@s clone").succeeds();
+    let mut end = MIB;
+    while is_accepted(disk.write(end, &[1; 256 << 10])) {
+        end += 256 << 10;
+    }
+
+    cluster.command("volume attach clone").succeeds();
+    let mut clone = cluster.open_volume("clone");
+    std::thread::scope(|scope| {
+        let trim = scope.spawn(|| image.trim(&mut clone, 4096..12288));
+        eventually("the trim has found no room", || {
+            let page = scrape(&cluster.gateways()[0]);
+            trim.is_finished() || sum(&page, "gateway_writes_waiting_for_room") > 0.0
+        });
+        disk.trim(MIB, (end - MIB) as u32).unwrap();
+        trim.join().unwrap().unwrap();
+    });
+    image.check(&mut clone);
+}
+
+#[test]
 fn a_sharers_write_that_waits_for_room_does_not_repeat_what_it_has_written() {
     let shape = Shape {
         servers: Some(6),
