@@ -6,8 +6,9 @@ use std::rc::Rc;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 use stonework_map::Digest;
+use stonework_task::Unavailable;
 
-use crate::Node;
+use crate::{Node, NodeStore, Nodes};
 
 /// What the cache itself takes for a node.
 const OVERHEAD_BYTES: usize = 128;
@@ -58,5 +59,19 @@ impl NodeCache {
     /// The memory that the nodes take.
     pub fn used_bytes(&self) -> usize {
         self.0.borrow().used_bytes
+    }
+}
+
+impl Nodes for NodeCache {
+    async fn load(&self, name: Digest) -> Result<Rc<Node>, Unavailable> {
+        self.get(name).ok_or(Unavailable)
+    }
+}
+
+impl NodeStore for NodeCache {
+    async fn save(&self, node: Node) -> Digest {
+        let name = Node::name_of(&node.encode());
+        self.insert(name, node);
+        name
     }
 }

@@ -89,6 +89,13 @@ impl Catalogs {
         crate::amend::amend(&self.0.session, change, certificates).await
     }
 
+    /// Puts the nodes that the change will make of this catalog into the cache, so that they need not be fetched.
+    /// It gives up at the first node of the base that is not there. A node is named by its hash, so no harm is done if
+    /// the change never lands.
+    pub fn foresee(&self, base: CatalogRoot, change: &CatalogChange) {
+        let _ = crate::apply(&self.0.cache, base, change).now_or_never();
+    }
+
     /// One node of a catalog on this group. All who want it at the same time share one fetch.
     pub async fn node(&self, group: GroupId, name: Digest) -> Result<Rc<Node>, Unavailable> {
         if let Some(node) = self.0.cache.get(name) {

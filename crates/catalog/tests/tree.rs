@@ -246,3 +246,22 @@ fn mangled_bytes_are_refused_or_are_the_only_encoding_of_a_node() {
         assert_eq!(Node::check(*name, &bytes), None);
     }
 }
+
+#[test]
+fn a_cache_works_out_the_catalogs_that_the_members_make() {
+    let (shelf, cache) = (Shelf::default(), NodeCache::new(usize::MAX));
+    let (mut rng, mut model) = (ChaCha8Rng::seed_from_u64(5), Model::new());
+    let mut root = CatalogRoot::default();
+    for _ in 0..40 {
+        let change = random_change(&mut rng, &model);
+        apply_to_model(&mut model, &change);
+        let foreseen = now(apply(&cache, root, &change));
+        root = shelf.apply(root, &change);
+        assert_eq!(foreseen, Ok(root));
+    }
+    for (&segment, &line) in &model {
+        assert_eq!(now(find(&cache, root, segment)), Ok(Some(line)));
+    }
+    let without_base = now(apply(&NodeCache::new(0), root, &change([7000], [])));
+    assert_eq!(without_base, Err(NotApplied::Unavailable));
+}

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use stonework_catalog::Catalogs;
-use stonework_map::{CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, VolumeId};
+use stonework_map::{
+    CatalogChange, CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, VolumeId,
+};
 use stonework_segment::Segments;
 use stonework_task::Unavailable;
 use stonework_wire::Priority;
@@ -41,6 +43,8 @@ pub(crate) trait Backend {
         root: CatalogRoot,
         after: Option<SegmentId>,
     ) -> Attempt<'_, Vec<Line>>;
+
+    fn foresee(&self, _base: CatalogRoot, _change: &CatalogChange) {}
 }
 
 pub(crate) struct Servers {
@@ -98,5 +102,9 @@ impl Backend for Servers {
         after: Option<SegmentId>,
     ) -> Attempt<'_, Vec<Line>> {
         self.catalogs.lines(group, root, after).boxed_local()
+    }
+
+    fn foresee(&self, base: CatalogRoot, change: &CatalogChange) {
+        self.catalogs.foresee(base, change);
     }
 }

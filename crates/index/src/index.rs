@@ -325,9 +325,14 @@ impl Index {
             replaced,
             flattened_blocks: batch.end,
         }));
+        let catalogs = by_group(&volume, mark, adds, drops);
+        // The next cleaning reads the catalogs from end to end, and would wait for one changed node after another.
+        for (change, _) in catalogs.iter().filter(|_| cleaning.may_copy()) {
+            (tree.backend).foresee(tree.view().catalog(change.group), change);
+        }
         Prepared {
             root: root.encode(),
-            catalogs: by_group(&volume, mark, adds, drops),
+            catalogs,
             has_more,
             live_blocks,
             unpinned_blocks: (root.since_pin)
