@@ -78,4 +78,12 @@ impl Pass {
             Some(xts) => xts.apply(address, &run).into(),
         }
     }
+
+    /// The same, onto the end of `output`.
+    pub fn append(&mut self, address: u64, run: &[u8], output: &mut Vec<u8>) {
+        match &mut self.0 {
+            None => output.extend_from_slice(run),
+            Some(xts) => xts.append(address, run, output),
+        }
+    }
 }

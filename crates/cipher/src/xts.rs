@@ -53,9 +53,16 @@ impl Xts {
 
     /// The tweaks of the input's data units count up from `first_unit`.
     pub fn apply(&mut self, first_unit: u64, input: &[u8]) -> Vec<u8> {
+        let mut output = Vec::with_capacity(input.len());
+        self.append(first_unit, input, &mut output);
+        output
+    }
+
+    /// The same, onto the end of `output`.
+    pub fn append(&mut self, first_unit: u64, input: &[u8], output: &mut Vec<u8>) {
         assert!(input.len().is_multiple_of(self.unit_bytes));
         let context = self.context.as_ptr();
-        let mut output = Vec::<u8>::with_capacity(input.len());
+        output.reserve(input.len());
 
         let targets = output.spare_capacity_mut().chunks_mut(self.unit_bytes);
         let units = input.chunks(self.unit_bytes).zip(targets);
@@ -77,8 +84,7 @@ impl Xts {
         }
 
         // SAFETY: The loop has written that many bytes.
-        unsafe { output.set_len(input.len()) };
-        output
+        unsafe { output.set_len(output.len() + input.len()) };
     }
 }
 

@@ -60,6 +60,13 @@ impl SealedSegment {
         let (columns, lists) = encode(shape, data);
         Draft::new(name, shape, columns, lists).finish()
     }
+
+    /// The same for blocks that are yet to be made, as by a cipher. Each call of `append_block` puts the next
+    /// one onto the end of its column, which saves a pass through memory.
+    pub fn of_blocks(name: &[u8], shape: Shape, append_block: impl FnMut(&mut Vec<u8>)) -> Self {
+        let (columns, lists) = encode_blocks(shape, append_block);
+        Draft::new(name, shape, columns, lists).finish()
+    }
 }
 
 /// All that a writer works out, before it is divided among the members.
@@ -278,10 +285,8 @@ impl RowTrees {
     }
 }
 
-/// The n columns and their lists of leaf hashes. It goes part by part, so that each byte is coded and
-/// hashed while it is in the cache.
+/// The n columns and their lists of leaf hashes.
 pub(crate) fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Hash>>) {
-    let (code, rows) = (shape.code(), shape.rows());
     assert!(
         data.iter()
             .all(|item| item.len().is_multiple_of(BLOCK_BYTES))
@@ -290,6 +295,17 @@ pub(crate) fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Has
     assert_eq!(data_bytes, shape.blocks() * BLOCK_BYTES);
 
     let mut blocks = data.iter().flat_map(|item| item.chunks(BLOCK_BYTES));
+    encode_blocks(shape, |leaves| {
+        leaves.extend_from_slice(blocks.next().expect("they have been counted"))
+    })
+}
+
+/// It goes part by part, so that each byte is coded and hashed while it is in the cache.
+fn encode_blocks(
+    shape: Shape,
+    mut append_block: impl FnMut(&mut Vec<u8>),
+) -> (Vec<Vec<u8>>, Vec<Vec<Hash>>) {
+    let (code, rows, mut blocks) = (shape.code(), shape.rows(), 0..shape.blocks());
     let columns = (0..code.width()).map(|_| Vec::with_capacity(rows * BLOCK_BYTES));
     let mut columns: Vec<Vec<u8>> = columns.collect();
     let mut lists = vec![vec![[0; HASH_BYTES]; rows]; code.width()];
@@ -300,8 +316,9 @@ pub(crate) fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Has
             let (earlier, later) = columns.split_at_mut(column);
             let leaves = &mut later[0];
             if column < code.data() {
-                let blocks = blocks.by_ref().take(rows.len());
-                blocks.for_each(|block| leaves.extend_from_slice(block));
+                let count = blocks.by_ref().take(rows.len()).count();
+                (0..count).for_each(|_| append_block(leaves));
+                assert_eq!(leaves.len(), range.start + count * BLOCK_BYTES);
             }
             leaves.resize(range.end, 0);
             if let Some(row) = column.checked_sub(code.data()) {

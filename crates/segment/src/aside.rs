@@ -13,7 +13,7 @@ use stonework_wire::Priority;
 
 use crate::peers::{Peers, Receipts};
 use crate::space::{Account, Space};
-use crate::{Blocks, ImageCache, Prepare, Segments, put};
+use crate::{Blocks, Contents, ImageCache, Segments, put};
 
 /// The room that a thread of the crew has for the answers from which its reads decode.
 const ANSWER_BYTES: usize = 8 << 20;
@@ -103,7 +103,7 @@ impl Segments {
         &self,
         segment: SegmentId,
         shape: Shape,
-        prepare: &Prepare,
+        contents: &Arc<Contents>,
         priority: Priority,
     ) -> Option<Certified> {
         let (session, code) = (&self.session, shape.code());
@@ -114,14 +114,14 @@ impl Segments {
             requests: 4 * code.width(),
             server: None,
         };
-        let put = move |here: Self, prepare| async move {
+        let put = move |here: Self, contents| async move {
             let outcome = put::put(
                 &here.session,
                 &here.peers,
                 &here.space,
                 segment,
                 shape,
-                prepare,
+                contents,
                 priority,
             )
             .await;
@@ -129,13 +129,13 @@ impl Segments {
         };
         loop {
             let trip = match session.place(weight) {
-                Place::Here(stay) => return stay.run(put(self.clone(), prepare.clone())).await.0,
+                Place::Here(stay) => return stay.run(put(self.clone(), contents.clone())).await.0,
                 Place::Away(trip) => trip,
             };
-            let (branch, prepare, generation) =
-                (self.branch(), prepare.clone(), session.volume().generation);
+            let (branch, contents, generation) =
+                (self.branch(), contents.clone(), session.volume().generation);
             let errand = move |site: &Site| {
-                (site.session()).during(generation, put(branch.open(site), prepare))
+                (site.session()).during(generation, put(branch.open(site), contents))
             };
 
             // A certificate must be of the seats that this thread knows of when the Put ends.

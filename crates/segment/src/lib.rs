@@ -4,6 +4,7 @@
 //! old disks can make a read slow or leave it without an answer, but cannot make it wrong.
 
 mod aside;
+mod contents;
 mod gather;
 mod images;
 mod peers;
@@ -17,12 +18,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stonework_map::{BLOCK_BYTES, Certified, Code, GroupId, Line, MAX_PART_ROWS, Mark, Shape};
+use stonework_map::{Certified, Cipher, Code, GroupId, Line, MAX_PART_ROWS, Mark, Shape};
 use stonework_seal::PartImage;
 use stonework_task::{Lane, Session, Unavailable, Window};
 use stonework_wire::Priority;
 
 pub use aside::Branch;
+pub use contents::Contents;
 use gather::Reader;
 pub use images::ImageCache;
 use peers::Class;
@@ -32,9 +34,6 @@ use space::Space;
 
 /// Keeps a closer whose groups are all full from sending without pause.
 const MOVE_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
-
-/// Makes a segment's blocks, and the same ones each time.
-pub type Prepare = Arc<dyn Fn() -> Vec<Bytes> + Send + Sync>;
 
 /// The blocks in a whole part of a new segment.
 pub fn part_blocks(code: Code) -> usize {
@@ -99,29 +98,29 @@ impl Segments {
         data: Vec<Bytes>,
         priority: Priority,
     ) -> impl Future<Output = Certified> + use<> {
-        let blocks = data.iter().map(Bytes::len).sum::<usize>() / BLOCK_BYTES;
-        self.put_prepared(mark, blocks, Arc::new(move || data.clone()), priority)
+        let runs = data.into_iter().map(|run| (0, run)).collect();
+        let cipher = Cipher::Plain;
+        self.put_contents(mark, Contents { runs, cipher }, priority)
     }
 
-    /// The same as [`Self::put`], for so many blocks, which `prepare` makes on the thread that seals them.
-    pub fn put_prepared(
+    /// The same as [`Self::put`], for blocks that may have to be encrypted.
+    pub fn put_contents(
         &self,
         mark: Mark,
-        blocks: usize,
-        prepare: Prepare,
+        contents: Contents,
         priority: Priority,
     ) -> impl Future<Output = Certified> + use<> {
-        let shape = Shape::new(self.session.volume().code, MAX_PART_ROWS, blocks);
+        let shape = Shape::new(self.session.volume().code, MAX_PART_ROWS, contents.blocks());
         let shape = shape.expect("a segment has from 1 to MAX_SEGMENT_BLOCKS blocks");
 
         let claim = self.space.claim(mark, shape.parts() as u64);
         let (session, space) = (self.session.clone(), self.space.clone());
-        let segments = self.clone();
+        let (segments, contents) = (self.clone(), Arc::new(contents));
         async move {
             let mut segment = claim.place().await;
             loop {
                 if let Some(certified) = segments
-                    .put_anywhere(segment, shape, &prepare, priority)
+                    .put_anywhere(segment, shape, &contents, priority)
                     .await
                 {
                     session.note_progress();

@@ -1,6 +1,7 @@
 //! Storing a segment, until n − f members have signed for it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
@@ -9,11 +10,11 @@ use stonework_map::{
     Shape, Statement,
 };
 use stonework_mutant::mutant;
-use stonework_seal::{Column, SealedSegment};
+use stonework_seal::Column;
 use stonework_task::{Session, first};
 use stonework_wire::{Body, Priority, Refusal, Reply};
 
-use crate::Prepare;
+use crate::Contents;
 use crate::peers::Peers;
 use crate::space::Space;
 
@@ -24,10 +25,10 @@ pub(crate) async fn put(
     space: &Space,
     segment: SegmentId,
     shape: Shape,
-    prepare: Prepare,
+    contents: Arc<Contents>,
     priority: Priority,
 ) -> Option<Certified> {
-    let seal = move || SealedSegment::new(&segment.name(), shape, &prepare());
+    let seal = move || contents.seal(segment, shape);
     let sealed = session.context().compute(seal).await;
     let mut put = Put {
         session,

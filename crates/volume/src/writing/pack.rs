@@ -1,12 +1,11 @@
 //! Putting blocks from memory into segments, encrypted.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use stonework_map::{Cipher, Grain, MAX_SEGMENT_BLOCKS, Mark};
-use stonework_segment::{Segments, part_blocks};
+use stonework_segment::{Contents, Segments, part_blocks};
 use stonework_wire::Priority;
 
 use crate::writing::entry::Placed;
@@ -92,10 +91,8 @@ impl Layout {
         priority: Priority,
     ) -> impl Future<Output = Vec<Placed>> + use<> {
         join_all(self.0.into_iter().map(|Filling { runs, data, .. }| {
-            let blocks = runs.iter().map(|run| run.end - run.start).sum::<u64>() as usize;
             let cipher = segments.session().own_cipher().clone();
-            let encrypt = move || encrypt_blocks(&cipher, data.iter().cloned());
-            let segment = segments.put_prepared(mark, blocks, Arc::new(encrypt), priority);
+            let segment = segments.put_contents(mark, Contents { runs: data, cipher }, priority);
             async {
                 let segment = segment.await;
                 Placed { segment, runs }
