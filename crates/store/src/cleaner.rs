@@ -119,6 +119,7 @@ impl Cleaner {
                 self.journal.until_durable(copies).await;
             }
             assert!(!self.contents.borrow().has_live(chunk));
+            self.copy_arrivals(chunk);
             self.next.set(chunk + 1);
             self.journal.advance_tail(chunk + 1);
         }
@@ -166,7 +167,10 @@ impl Cleaner {
                     }
                 }
                 Record::Piece(piece) => self.copy_piece(piece.segment, |own| own == at),
-                Record::Remove(..) | Record::Commit | Record::RowsDigest(_) => {}
+                Record::Remove(..)
+                | Record::Commit
+                | Record::RowsDigest(_)
+                | Record::Arriving(_) => {}
             }
         }
         self.copy_rows(unread, chunk).await;
@@ -203,6 +207,15 @@ impl Cleaner {
             .filter(|piece| is_wanted_at(piece.at))
         {
             let record = Record::Piece(piece.record(segment));
+            contents.apply(self.journal.append(&record, &[]), record);
+        }
+    }
+
+    /// A slot's write may take as long as a lap of the journal.
+    fn copy_arrivals(&self, chunk: u64) {
+        let mut contents = self.contents.borrow_mut();
+        for announced in contents.arrivals.before(contents.span_of(chunk).end) {
+            let record = Record::Arriving(announced);
             contents.apply(self.journal.append(&record, &[]), record);
         }
     }

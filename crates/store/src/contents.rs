@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 use stonework_map::{Digest, Parts, SegmentId};
 use stonework_storage::Key;
 
+use crate::arrivals::Arrivals;
 use crate::io::File;
 use crate::journal::{
     self, PAYLOAD_BYTES, Parsed, PieceRecord, Position, Record, Replay, SlotList,
@@ -144,6 +145,8 @@ pub(crate) struct Contents {
     rows: BTreeMap<Key, Row>,
     rows_digest: u64,
     pieces: Table,
+    /// They are few and end soon, so they are not counted among the live records.
+    pub arrivals: Arrivals,
     live: Tally,
     chunk_pages: u64,
 }
@@ -169,7 +172,9 @@ impl Contents {
                 if parsed.record == Record::RowsDigest(contents.rows_digest) {
                     last_agreement = Some(parsed.at / PAGE_SPAN);
                 }
-                let Record::Piece(PieceRecord { segment, .. }) = parsed.record else {
+                let (Record::Piece(PieceRecord { segment, .. })
+                | Record::Arriving(PieceRecord { segment, .. })) = parsed.record
+                else {
                     return contents.replay(parsed);
                 };
                 let hash = FxBuildHasher.hash_one((segment.volume, segment.group));
@@ -188,6 +193,7 @@ impl Contents {
             contents.pieces = Table::join(threads.map(|thread| {
                 let built = thread.join().expect("building does not panic");
                 contents.live.absorb(built.live);
+                contents.arrivals.absorb(built.arrivals);
                 built.pieces
             }));
             Ok((contents, replay))
@@ -199,6 +205,7 @@ impl Contents {
             rows: BTreeMap::new(),
             rows_digest: 0,
             pieces: Table::default(),
+            arrivals: Arrivals::default(),
             live: Tally::default(),
             chunk_pages,
         }
@@ -277,6 +284,7 @@ impl Contents {
             Record::Remove(first, last) => self.remove_rows(first.into()..=last.into()),
             Record::Commit | Record::RowsDigest(_) => {}
             Record::Piece(record) => self.set_piece(at, record),
+            Record::Arriving(record) => self.arrivals.announce(at, record),
         }
     }
 
@@ -295,6 +303,7 @@ impl Contents {
             parts,
             slots,
         } = record;
+        self.arrivals.end(segment, parts);
         let old = if parts.is_empty() {
             self.pieces.set(segment, None)
         } else {

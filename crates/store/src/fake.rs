@@ -15,6 +15,13 @@ use crate::io::{Done, Durability, File, Files, PAGE_BYTES, Queue, Task};
 /// A device tears at this grain.
 const SECTOR_BYTES: usize = 512;
 
+/// It is no descriptor that the kernel knows, and only tells the journal from the slots.
+const JOURNAL_DESCRIPTOR: RawFd = -2;
+
+pub fn is_of_the_journal(task: &Task) -> bool {
+    matches!(task, Task::Transfer(it) if it.file.descriptor() == Some(JOURNAL_DESCRIPTOR))
+}
+
 pub type Page = Arc<[u8; PAGE_BYTES]>;
 
 #[derive(Clone, Default)]
@@ -147,8 +154,9 @@ impl FakeDisk {
     }
 
     #[cfg(feature = "simulated")]
-    pub fn waiting(&self) -> usize {
-        self.waiting.lock().unwrap().len()
+    pub fn waiting(&self, is_counted: impl Fn(&Task) -> bool) -> usize {
+        let waiting = self.waiting.lock().unwrap();
+        waiting.iter().filter(|task| is_counted(task)).count()
     }
 
     pub fn forget_waiting(&self) {
@@ -347,6 +355,6 @@ impl File for FakeFile {
     }
 
     fn descriptor(&self) -> Option<RawFd> {
-        None
+        (self.name == crate::journal::FILE_NAME).then_some(JOURNAL_DESCRIPTOR)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | file | what it holds |
 //! |---|---|
-//! | `format-parts-2` | nothing: its name is the format |
+//! | `format-parts-3` | nothing: its name is the format |
 //! | `journal` | the rows, and the table that says which slots hold which parts |
 //! | `slots-0`, … | the parts, one in each slot |
 //!
@@ -13,6 +13,7 @@
 //! One thread owns the [`Store`], and never waits for the disk once it is open. The work that takes
 //! several steps runs as tasks, which that thread advances in [`Store::poll`] and [`Store::flush`].
 
+mod arrivals;
 mod cleaner;
 mod contents;
 mod directory;
@@ -41,7 +42,7 @@ pub use directory::reserve_directory;
 pub use error::{Fault, OpenError};
 pub use options::{Options, ScrubProgress, Traffic, Usage};
 #[cfg(feature = "simulated")]
-pub use simulated::SimulatedDisk;
+pub use simulated::{SimulatedDisk, Stall};
 pub use store::Store;
 
 /// The value that is sent, or nothing ever if the sender has gone with a failed store.

@@ -1,7 +1,7 @@
 //! Writing, reading and freeing parts.
 //!
-//! A part is written to a free slot and synced. Only then does a record in the journal name the slot,
-//! and the part is held once that record is durable. So a crash never leaves a held part torn.
+//! A part is written to a free slot while the journal [announces](crate::arrivals) it, and is held once both
+//! are durable. So a crash never leaves a held part torn.
 
 use std::cell::{Cell, RefCell};
 use std::collections::btree_map::Entry;
@@ -16,13 +16,15 @@ use futures::future::{OptionFuture, join_all, ready};
 use stonework_map::{
     BLOCK_BYTES, Digest, GroupId, MAX_PART_ROWS, Parts, Rows, SLOT_BYTES, SegmentId, VolumeId,
 };
+use stonework_mutant::mutant;
 use stonework_seal::PartImage;
 use stonework_storage::{Damage, Full, Pending, Piece, Unreadable};
 use stonework_task::Signal;
 
+use crate::arrivals::Arrived;
 use crate::contents::{Contents, StoredPiece};
 use crate::io::{Buffer, Disk, Durability, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
-use crate::journal::{Journal, PieceRecord, Record, SlotList};
+use crate::journal::{Journal, PieceRecord, Record};
 use crate::rows::PROBES;
 use crate::scrub::Findings;
 use crate::slots::{Allocator, PartName, ProofCache, ProofPage, Slot, SlotFiles};
@@ -34,6 +36,9 @@ const MAX_SKIPPED_ROWS: u8 = 4;
 
 /// The leaves of so many parts are checksummed on another thread, since they would hold the loop up for 50 µs or more.
 const MIN_PARTS_ASIDE: usize = 8;
+
+/// The runs of a guest's column of 1 MiB at 4+2, if no two of its slots adjoin.
+const MAX_SELF_SYNCING_RUNS: usize = 4;
 
 /// Why the bytes of a slot are of no use.
 enum Failure {
@@ -264,35 +269,60 @@ impl PartStore {
         images: Vec<(u8, PartImage)>,
     ) -> Result<(), Full> {
         let slots = self.space.take(images.len()).await.ok_or(Full)?;
-        let mut placed: Vec<_> = images
+        let placed: Vec<_> = images
             .iter()
             .map(|&(part, _)| part)
             .zip(slots.iter().copied())
             .collect();
+        let announcement = PieceRecord::new(name, &placed);
+        let (parts, record) = (announcement.parts, Record::Arriving(announcement));
+        let at = self.journal.append(&record, &[]);
+        self.contents.borrow_mut().apply(at, record);
+        let announced = self.journal.end();
+
         self.writers.update(|count| count + 1);
         let written = self.write_slots(lane, name, images, &slots).await;
         self.writers.update(|count| count - 1);
         match written {
             Ok(()) => {}
             Err(error) if is_out_of_space(&error) => {
+                self.contents.borrow_mut().arrivals.end(name.segment, parts);
                 self.space.release(slots.into_iter());
                 return Err(Full);
             }
             Err(error) => self.disk.fail(format!("a write: {error}")).await,
         }
 
-        let earlier = self.contents.borrow().pieces().get(name.segment);
+        if !mutant!(holds_unannounced_parts) {
+            self.journal.until_durable(announced).await;
+        }
+        self.add(name, placed);
+        Ok(())
+    }
+
+    /// Adds parts to their piece whose slots and announcement are durable.
+    fn add(&self, name: PartName, mut placed: Vec<(u8, Slot)>) {
+        let mut contents = self.contents.borrow_mut();
+        let earlier = contents.pieces().get(name.segment);
         placed.extend(earlier.iter().flat_map(StoredPiece::placed));
         placed.sort_unstable();
-        self.record(name, &placed);
-        self.journal.until_durable(self.journal.end()).await;
-        Ok(())
+        let record = Record::Piece(PieceRecord::new(name, &placed));
+        contents.apply(self.journal.append_in_passing(&record), record);
+    }
+
+    /// Holds the parts that a start has found to have arrived.
+    pub fn adopt(&self, (name, placed): Arrived) {
+        let mut counts = self.counts.borrow_mut();
+        *counts
+            .entry((name.segment.volume, name.segment.group))
+            .or_default() += placed.len() as u64;
+        self.add(name, placed);
     }
 
     /// Makes the parts durable in their slots, with one operation for each run that they fill without a gap.
     ///
-    /// A sync costs two more turns and a thread's wake-up, which pays only if writes share it. So a lone write
-    /// syncs itself.
+    /// A sync costs two more turns, a thread's wake-up and the wait for the sync before it. That pays only if many
+    /// writes share it. So a lone write syncs itself, and so do a few that a guest waits for.
     async fn write_slots(
         &self,
         lane: Lane,
@@ -332,6 +362,7 @@ impl PartStore {
 
         let durability = match (runs.len(), self.writers.get()) {
             (1, 1) => Durability::OnWrite,
+            (..=MAX_SELF_SYNCING_RUNS, _) if lane == Lane::GuestBulk => Durability::OnWrite,
             _ => Durability::OnSync,
         };
         let writes = join_all(runs.into_iter().map(|(slot, pieces)| {
@@ -364,13 +395,7 @@ impl PartStore {
 
     /// Notes that these, in order, are all the parts of the piece to which `name` belongs.
     pub fn record(&self, name: PartName, placed: &[(u8, Slot)]) {
-        let record = Record::Piece(PieceRecord {
-            segment: name.segment,
-            descriptor: name.descriptor,
-            column: name.column,
-            parts: placed.iter().map(|&(part, _)| part).collect(),
-            slots: SlotList::new(placed),
-        });
+        let record = Record::Piece(PieceRecord::new(name, placed));
         let at = self.journal.append(&record, &[]);
         self.contents.borrow_mut().apply(at, record);
     }

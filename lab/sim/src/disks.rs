@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use stonework_storage::{Memory, Storage};
-use stonework_store::{SimulatedDisk, Store};
+use stonework_store::{SimulatedDisk, Stall, Store};
 
 /// A store allocates what it is promised, and some runs have quotas without a limit.
 const MAX_PROMISED_SLOTS: u64 = 256;
@@ -80,6 +80,14 @@ impl Disk {
             panic!("a real store keeps its rows and the table of its pieces in one journal")
         };
         Self::Model(memory.with_rows_of(older).into())
+    }
+
+    /// Leaves some work undone until the power is cut, which only a real store's disk can tell from the rest.
+    pub fn stall(&self, stall: Stall) {
+        let Self::Real(_, device) = self else {
+            panic!("a model has no journal")
+        };
+        device.stall(stall);
     }
 
     pub fn is_busy(&self) -> bool {

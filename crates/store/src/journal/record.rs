@@ -7,7 +7,7 @@ use stonework_map::{Digest, Parts, SegmentId, VolumeId};
 use stonework_storage::{Key, MAX_ROW_BYTES};
 
 use super::{Header, PAYLOAD_BYTES, Position, start_of};
-use crate::slots::Slot;
+use crate::slots::{PartName, Slot};
 
 const LENGTH_BYTES: usize = 2;
 
@@ -28,6 +28,8 @@ pub(crate) enum Record {
     Piece(PieceRecord),
     /// A digest of the rows that are live here. A start that finds the same has lost none to earlier rot.
     RowsDigest(u64),
+    /// These further parts of a segment are being written to these slots.
+    Arriving(PieceRecord),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,6 +60,28 @@ pub(crate) struct PieceRecord {
     /// The parts that have a slot. If there is none, the piece is gone.
     pub parts: Parts,
     pub slots: SlotList,
+}
+
+impl PieceRecord {
+    /// `name` is that of any of the parts, which are in order.
+    pub fn new(name: PartName, placed: &[(u8, Slot)]) -> Self {
+        Self {
+            segment: name.segment,
+            descriptor: name.descriptor,
+            column: name.column,
+            parts: placed.iter().map(|&(part, _)| part).collect(),
+            slots: SlotList::new(placed),
+        }
+    }
+
+    pub fn name_of(&self, part: u8) -> PartName {
+        PartName {
+            segment: self.segment,
+            descriptor: self.descriptor,
+            column: self.column,
+            part,
+        }
+    }
 }
 
 /// The slots of a piece's parts.
@@ -109,7 +133,10 @@ impl Record {
     }
 
     pub fn is_about_rows(&self) -> bool {
-        !matches!(self, Self::Piece(_) | Self::RowsDigest(_))
+        !matches!(
+            self,
+            Self::Piece(_) | Self::RowsDigest(_) | Self::Arriving(_)
+        )
     }
 
     fn decode(head: &[u8]) -> Option<Self> {
@@ -118,12 +145,11 @@ impl Record {
                 *length as usize <= MAX_ROW_BYTES
             }
             Self::Remove(first, last) => Key::from(*first) <= Key::from(*last),
-            Self::Piece(PieceRecord {
-                parts,
-                slots: SlotList::Scattered(slots),
-                ..
-            }) => slots.len() == parts.len(),
-            Self::Piece(_) | Self::Commit | Self::RowsDigest(_) => true,
+            Self::Piece(piece) | Self::Arriving(piece) => match &piece.slots {
+                SlotList::Run(_) => true,
+                SlotList::Scattered(slots) => slots.len() == piece.parts.len(),
+            },
+            Self::Commit | Self::RowsDigest(_) => true,
         })
     }
 

@@ -44,6 +44,8 @@ struct State {
     row_records: u64,
     /// If `open` has a payload, it is the last page of the last frame, and not yet among its headers.
     unsent: VecDeque<Frame>,
+    /// Whether nobody waits for what is unsent, so that it may stay until it has company, or until the next tick.
+    can_wait: bool,
     /// The page with which each frame in flight ends, and whether its write has ended.
     in_flight: VecDeque<(u64, bool)>,
     /// The pages below this are durable.
@@ -90,6 +92,7 @@ impl Journal {
             open: next,
             row_records: next.row_records,
             unsent: VecDeque::new(),
+            can_wait: false,
             in_flight: VecDeque::new(),
             durable: next.number,
             end: start_of(next.number),
@@ -145,6 +148,18 @@ impl Journal {
             }
         }
         state.scratch = head;
+        state.can_wait = false;
+        at
+    }
+
+    /// Adds a record that is not worth a frame of its own.
+    pub fn append_in_passing(&self, record: &Record) -> Position {
+        let can_wait = {
+            let state = self.state.borrow();
+            state.can_wait || state.unsent.is_empty()
+        };
+        let at = self.append(record, &[]);
+        self.state.borrow_mut().can_wait = can_wait;
         at
     }
 
@@ -161,7 +176,9 @@ impl Journal {
     pub fn until_durable(&self, position: Position) -> impl Future<Output = ()> + use<> {
         let receiver = (!self.is_durable(position)).then(|| {
             let (sender, receiver) = oneshot::channel();
-            let waiters = &mut self.state.borrow_mut().waiters;
+            let state = &mut *self.state.borrow_mut();
+            state.can_wait &= position <= start_of(state.first_unsent());
+            let waiters = &mut state.waiters;
             let index = waiters.partition_point(|(other, _)| *other <= position);
             waiters.insert(index, (position, sender));
             receiver
@@ -174,6 +191,7 @@ impl Journal {
     }
 
     pub fn fence(&self) -> Fence {
+        self.state.borrow_mut().can_wait = false;
         Fence {
             position: self.end(),
             reads: self.disk.mark_reads(),
@@ -185,9 +203,10 @@ impl Journal {
     }
 
     /// Has an empty page written, if no page on the disk says that the last record is durable.
-    /// Without such a witness, rot in the last frame would look like a torn write.
+    /// Without such a witness, rot in the last frame would look like a torn write. It also sends what has waited.
     pub fn witness(&self) {
         let state = &mut *self.state.borrow_mut();
+        state.can_wait = false;
         let is_idle = state.unsent.is_empty() && state.in_flight.is_empty();
         if is_idle && start_of(state.witnessed) < state.end {
             state.add_page(self.chunk_pages);
@@ -197,6 +216,7 @@ impl Journal {
     /// Leaves the rest of the last chunk unused, so that the cleaner can take it.
     pub fn end_chunk(&self) {
         let state = &mut *self.state.borrow_mut();
+        state.can_wait = false;
         if state.open.length > 0 {
             state.close_page();
         }
@@ -293,6 +313,7 @@ impl Journal {
             fence.position <= durable && self.disk.have_ended(fence.reads)
         };
         while let Some((fence, tail)) = state.unannounced.pop_front_if(has_passed) {
+            state.can_wait = false;
             if state.unsent.is_empty() {
                 state.add_page(self.chunk_pages);
             }
@@ -317,7 +338,7 @@ impl Journal {
         } else {
             MAX_FRAMES
         };
-        if state.unsent.is_empty() || state.in_flight.len() >= max_frames {
+        if state.unsent.is_empty() || state.can_wait || state.in_flight.len() >= max_frames {
             return None;
         }
         let first = state.first_unsent();

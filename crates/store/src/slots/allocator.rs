@@ -43,8 +43,15 @@ impl Allocator {
         let (index, bit) = locate(slot);
         let region = self.region(index);
         let was_free = region.used & bit == 0;
-        region.used |= bit;
-        self.used += u64::from(was_free);
+        if region.ready & bit == 0 {
+            region.used |= bit;
+            self.used += u64::from(was_free);
+        } else {
+            // The longest runs change too. That is rare, and a start claims millions of slots.
+            self.update(index, |region| {
+                (region.used, region.ready) = (region.used | bit, region.ready & !bit)
+            });
+        }
         was_free
     }
 

@@ -71,11 +71,14 @@ fn a_column_is_one_write_and_one_record_and_a_leaf_is_one_read() {
 }
 
 #[test]
-fn a_lone_column_is_durable_without_a_sync_and_others_share_one() {
-    let syncs_for = |columns: u64| {
+fn a_lone_column_and_a_guests_are_durable_without_a_sync_and_others_share_one() {
+    let syncs_for = |columns: u64, is_guests: bool| {
         let rig = Rig::new();
         rig.settle();
-        let write = |id| rig.write_parts(id, DESCRIPTOR, COLUMN, images(id, Parts::first(1)));
+        let write = |id| match (is_guests, images(id, Parts::first(1))) {
+            (true, parts) => rig.write_parts(id, DESCRIPTOR, COLUMN, parts),
+            (false, parts) => rig.write_parts_in_background(id, DESCRIPTOR, COLUMN, parts),
+        };
         let _writes = Vec::from_iter((0..columns).map(segment).map(write));
         let mut syncs = 0;
         loop {
@@ -91,8 +94,8 @@ fn a_lone_column_is_durable_without_a_sync_and_others_share_one() {
         assert_eq!(rig.crash(true).check_parts() as u64, columns);
         syncs
     };
-    assert_eq!(syncs_for(1), 0);
-    assert!((1..=2).contains(&syncs_for(3)));
+    assert_eq!((syncs_for(1, false), syncs_for(3, true)), (0, 0));
+    assert!((1..=2).contains(&syncs_for(3, false)));
 }
 
 #[test]

@@ -33,9 +33,9 @@ fn the_format_is_pinned() {
     assert_eq!(
         (FORMAT, usual, sum_of(JOURNAL), sum_of(SLOTS)),
         (
-            "parts-2",
+            "parts-3",
             (256, 1 << 27),
-            5662703816982456431,
+            974797033675588278,
             13369876346190324843
         ),
         "new bytes need a new format"

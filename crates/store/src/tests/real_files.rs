@@ -85,6 +85,23 @@ fn a_small_disk_goes_mostly_to_parts_and_keeps_its_rows_when_it_grows_or_shrinks
 }
 
 #[test]
+fn a_directory_of_the_earlier_format_opens_and_is_then_closed_to_its_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Store::open(directory.path(), &Options::default()).unwrap();
+    let store = open();
+    store.apply(vec![put(1, noise(1, 10))]);
+    store.close().unwrap();
+    drop(store);
+    let [earlier, present] =
+        ["format-parts-2", "format-parts-3"].map(|it| directory.path().join(it));
+    fs::rename(&present, &earlier).unwrap();
+
+    let store = open();
+    assert!(store.block_on(store.read_row(key(1))).unwrap() == Ok(noise(1, 10)));
+    assert!(present.exists() && !earlier.exists() && !store.has_vanished());
+}
+
+#[test]
 fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
     for (name, message) in [
         ("format-slots-8", "has the format \"slots-8\""),

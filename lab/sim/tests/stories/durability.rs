@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use stonework_lab_sim::{Action, NodeId, Setup, Site, Story};
+use stonework_store::Stall;
 
 fn cut_the_power(story: &mut Story, holder: NodeId) {
     story.world.kill(holder);
@@ -62,13 +63,51 @@ fn a_proposal_is_acknowledged_only_from_the_disk() {
     });
 }
 
-#[test]
-fn real_stores_keep_what_they_have_acknowledged_through_power_cuts() {
-    let setup = Setup {
+fn with_real_stores() -> Setup {
+    Setup {
         has_real_stores: true,
         ..Story::setup()
-    };
-    Story::tell_with(setup, |story| {
+    }
+}
+
+#[test]
+fn a_receipt_waits_for_the_announcement_of_its_slots() {
+    Story::tell_with(with_real_stores(), |story| {
+        let holder = hold_with_the_log_elsewhere(story);
+        story.stall_stores(Stall::Journal, 0..6);
+        story.write_large(holder);
+        cut_the_power(story, holder);
+    });
+}
+
+#[test]
+fn a_start_finds_an_acknowledged_part_by_its_announcement() {
+    Story::tell_with(with_real_stores(), |story| {
+        let holder = hold_with_the_log_elsewhere(story);
+        let large = story.write_large(holder);
+        story.must_succeed(large);
+        cut_the_power(story, holder);
+    });
+}
+
+#[test]
+fn a_put_that_is_sent_again_gets_no_receipt_for_parts_that_were_only_announced() {
+    Story::tell_with(with_real_stores(), |story| {
+        let holder = hold_with_the_log_elsewhere(story);
+        story.stall_stores(Stall::Slots, 0..6);
+        story.write_large(holder);
+
+        // A start reads some parts at random, and would soon find these missing.
+        story.restart_stalled(Stall::Slots, 0..6);
+        (0..2).for_each(|_| story.heartbeats(Story::ALL));
+        story.wait(2);
+        cut_the_power(story, holder);
+    });
+}
+
+#[test]
+fn real_stores_keep_what_they_have_acknowledged_through_power_cuts() {
+    Story::tell_with(with_real_stores(), |story| {
         for _ in 0..3 {
             let holder = story.takeover();
             let large = story.write_large(holder);
