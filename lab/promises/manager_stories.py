@@ -507,7 +507,7 @@ def lost_deletions(c):
 
         with ThreadPoolExecutor(1) as pool:
             with c.dead(*others), c.cut(["manager"], ["g0"], both_ways=False):
-                command = pool.submit(c.attempt, "volume", "delete", volume, "--force", "--wait", 30)
+                command = pool.submit(c.attempt, "volume", "delete", volume, "--force", "--purge", "--wait", 30)
                 time.sleep(3)
                 c.crash(*witnesses)
                 lose_state(c, "manager/old" if state == "an old copy" else None)
@@ -557,7 +557,7 @@ def replaced_witness(c):
     c.retire(old)
     # No move begins beside 2f servers that are known to be down, so they are only paused at first.
     c.pause(*absent)
-    c.do("volume", "delete", "doomed", "--force")
+    c.do("volume", "delete", "doomed", "--force", "--purge")
     c.join("server", "joiner")
     c.soon(lambda: not c.attempt("server", "drain", leaver, "--no-wait").returncode)
     if not c.soon(lambda: f'from="{leaver}" to="joiner"' in (c.directory / "manager.log").read_text()):

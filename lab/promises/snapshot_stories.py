@@ -314,7 +314,7 @@ def clones(c: Rig) -> str:
             amid_blows(c, *(partial(insist, c, "P120", "snap", "rm", name) for name in gone))
             for volume in doomed:
                 detach(c, volume)
-                insist(c, "P120", "volume", "delete", volume)
+                insist(c, "P120", "volume", "delete", volume, "--purge")
             volumes, kept = [name for name in volumes if name not in doomed], [name for name in kept if name not in gone]
         c.heal()
 
@@ -341,7 +341,7 @@ def clones_on_full_disks(c: Rig) -> str:
     first, second = clone(c, image), clone(c, image, "P120 P121")
     detach(c, "image")
     insist(c, "P120", "snap", "rm", image)
-    insist(c, "P120", "volume", "delete", "image")
+    insist(c, "P120", "volume", "delete", "image", "--purge")
     attach(c, first)
     attach(c, second)
     c.create("hog", size=24 * MIB, fill=1)
@@ -462,7 +462,7 @@ def restored_snapshots(c: Rig) -> str:
         must_read(c, "P117", "a clone's snapshot is read", [middle])
         orphan = clone(c, middle, "P120 P126")
         for ancestor in image, volume_of(middle):
-            insist(c, "P120", "volume", "delete", ancestor)
+            insist(c, "P120", "volume", "delete", ancestor, "--purge")
         write()
         kept += [target, wished, reused, take(c, child)]
         must_read(c, "P117", "the snapshots are read", kept)

@@ -566,7 +566,7 @@ def beside_a_lying_sharer(c, mode, in_league, has_manager=False):
     c.must_end("P10", f"after `{mode}`, and with the manager, they do", calls)
     for each in both:
         c.retire(each)
-    c.do("volume", "delete", volume, "--force")
+    c.do("volume", "delete", volume, "--force", "--purge")
     for key in liar_key, witness_key:
         c.do("node", "remove", key.stem)
         key.unlink()

@@ -17,6 +17,7 @@ mod routes;
 mod server;
 mod snapshots;
 mod tenants;
+mod trash;
 mod upgrades;
 mod volumes;
 

@@ -220,6 +220,44 @@ impl From<control::VolumeView> for Volume {
     }
 }
 
+/// A deleted volume that can be restored.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Trashed {
+    pub serial: String,
+    /// The name that it had, which another volume may have now.
+    pub name: String,
+    pub size_bytes: u64,
+    /// What it and its snapshots store, without parity.
+    pub stored_bytes: u64,
+    pub snapshots: u32,
+    /// Since 1970.
+    pub deleted_at_seconds: u64,
+    /// When it is purged, unless its space is needed sooner.
+    pub purge_at_seconds: u64,
+}
+
+impl From<control::TrashView> for Trashed {
+    fn from(view: control::TrashView) -> Self {
+        Self {
+            serial: view.id.0.to_string(),
+            name: view.name,
+            size_bytes: view.size_bytes,
+            stored_bytes: view.stored_bytes,
+            snapshots: view.snapshots,
+            deleted_at_seconds: view.deleted_at_seconds,
+            purge_at_seconds: view.purge_at_seconds,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restoration {
+    /// The name that the volume had, or another.
+    #[schema(pattern = "^([A-Za-z0-9][A-Za-z0-9_.-]{0,62}:)?[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$")]
+    pub name: String,
+}
+
 /// A clone's source. A name is left out if it has been deleted, or if the token may not see it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Parent {

@@ -19,7 +19,7 @@ use crate::caller::{IDEMPOTENCY_KEY, MAX_KEY_BYTES, Patience};
 use crate::error::Error;
 use crate::model::ErrorBody;
 use crate::queue::Queue;
-use crate::{attachments, clones, cluster, snapshots, tenants, upgrades, volumes};
+use crate::{attachments, clones, cluster, snapshots, tenants, trash, upgrades, volumes};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 
@@ -46,6 +46,9 @@ fn operations() -> OpenApiRouter<Arc<Queue>> {
         .routes(routes!(clones::clone_volume))
         .routes(routes!(clones::flatten_volume))
         .routes(routes!(clones::roll_back))
+        .routes(routes!(trash::list_trash))
+        .routes(routes!(trash::get_trashed, trash::purge_trashed))
+        .routes(routes!(trash::restore_volume))
         .routes(routes!(tenants::list_tenants))
         .routes(routes!(tenants::get_tenant))
         .routes(routes!(tenants::set_tenant, tenants::remove_tenant))
@@ -103,7 +106,10 @@ fn describe_any(operation: &mut Operation, path: &str) {
             .name(name)
             .parameter_in(ParameterIn::Path)
             .required(Required::True)
-            .description(Some(format!("The {name}'s name.")))
+            .description(Some(match name {
+                "serial" => "The volume's serial.".into(),
+                _ => format!("The {name}'s name."),
+            }))
             .schema(Some(text().pattern(Some("^[A-Za-z0-9][A-Za-z0-9_.:@-]*$"))));
         (operation.parameters.get_or_insert_default()).push(parameter.build().into());
     }

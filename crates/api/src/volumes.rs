@@ -108,16 +108,28 @@ pub(crate) async fn get_volume(caller: Caller, Path(name): Path<String>) -> Resu
     Ok(Json(caller.volume(request).await?.into()))
 }
 
-/// Destroy a volume and all its data
-#[utoipa::path(delete, path = "/v1/volumes/{volume}", params(Force), responses(
-    (status = NO_CONTENT, description = "There is no such volume now, and it cannot come back"),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Purge {
+    /// Destroy it at once, so that it cannot come back.
+    #[serde(default)]
+    purge: bool,
+}
+
+/// Put a volume and its snapshots into the trash
+#[utoipa::path(delete, path = "/v1/volumes/{volume}", params(Force, Purge), responses(
+    (status = NO_CONTENT, description = "No volume has the name now, and no host can use it"),
 ))]
 pub(crate) async fn delete_volume(
     caller: Caller,
     Path(name): Path<String>,
     Query(Force { force }): Query<Force>,
+    Query(Purge { purge }): Query<Purge>,
 ) -> Result<StatusCode> {
-    let request = AdminRequest::DeleteVolume { name, force };
+    let request = match purge {
+        true => AdminRequest::PurgeVolume { name, force },
+        false => AdminRequest::DeleteVolume { name, force },
+    };
     let id = caller.ask_until(request, |it| Ok(VolumeId(reply!(it, Number))));
     deleted(match id.await {
         Ok(id) => caller.ask_until(AdminRequest::CheckDeletion(id), Ok).await,

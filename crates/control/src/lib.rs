@@ -30,6 +30,7 @@ mod status;
 mod tenancy;
 mod token;
 mod traffic;
+mod trash;
 pub mod units;
 mod view;
 mod volume_usage;
@@ -72,6 +73,7 @@ pub use tenancy::{
 };
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{RequestStats, Traffic};
+pub use trash::{TrashRequest, TrashView};
 pub use units::{BadAmount, NewSize, Rate, Size};
 pub use view::{
     AttachmentView, CodeChoice, NodeView, ParentView, Placement, Role, ServerState, ServerView,

@@ -140,6 +140,12 @@ pub struct Space {
     /// rebuilt, in thousandths of what it can hold. A rebuild stops at 950. It is 0 if there are
     /// too few domains to rebuild any.
     pub fill_after_rebuild_permille: u64,
+    /// The volumes in the trash.
+    #[serde(default)]
+    pub trashed_volumes: u64,
+    /// What they and their snapshots store, without parity.
+    #[serde(default)]
+    pub trashed_bytes: u64,
 }
 
 /// One misbehaviour that nodes say one suspect committed. It is their word only, and nothing is

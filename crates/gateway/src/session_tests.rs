@@ -89,6 +89,7 @@ fn attachment() -> stonework_client::Attachment {
         }],
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         grants: Default::default(),
         name: "v".into(),
         keys: Vec::new(),

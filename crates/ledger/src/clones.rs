@@ -47,6 +47,7 @@ pub fn clone_of(
         last_writer: Incarnation::default(),
         pins: Vec::new(),
         grants: Default::default(),
+        trashed_at_seconds: None,
         ancestry: Ancestry {
             ancestors,
             flattened_blocks: None,
@@ -81,6 +82,7 @@ pub fn roll_back(volume: &Volume, pin: PinId, plan: LogPlan) -> Option<Volume> {
 pub fn leave_remnant(volume: &Volume, plan: LogPlan) -> Volume {
     let mut next = reset(volume, View::default(), plan);
     next.name.clear();
+    next.trashed_at_seconds = None;
     next.pins.iter_mut().for_each(|pin| pin.name.clear());
     next.grants.epoch = next.revision;
     next

@@ -182,6 +182,7 @@ pub fn restart_close(next: Volume, steward: PublicKey) -> Volume {
 pub fn delete(volume: &Volume) -> Volume {
     let mut next = fence(volume);
     next.is_deleted = true;
+    next.trashed_at_seconds = None;
     // Servers keep this record for good.
     next.keys.clear();
     unpin(&mut next, |_| true);

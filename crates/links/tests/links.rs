@@ -165,6 +165,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
         }],
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         grants: Default::default(),
         name: "v".into(),
         keys: Vec::new(),

@@ -114,12 +114,15 @@ fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
 
 /// Whether a claim of this attachment might succeed, now or later.
 pub(crate) fn is_awaited(registry: &Registry, id: AttachmentId, volume: VolumeId) -> bool {
+    let may_be_restored = |entry: &VolumeEntry| {
+        entry.trashed_at_seconds.is_some() && registry.unchecked().contains(&volume)
+    };
     let may_be_lacking = |entry: &VolumeEntry| {
         // Until the log has answered, a wish to void grants may be an old copy's, and long fulfilled.
         (registry.unchecked().contains(&volume)
             || (!registry.is_current() || entry.has_unknown_grants)
                 && !entry.must_void_unknown_grants)
-            && !entry.is_deleted
+            && (!entry.is_deleted || may_be_restored(entry))
             && !entry.record.grants.fenced.contains(&id)
             && !entry.ended_attachments.contains(&id)
     };

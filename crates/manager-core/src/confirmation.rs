@@ -61,7 +61,7 @@ pub(crate) fn check_name(registry: &Registry, name: &str, id: VolumeId) -> Resul
             Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework volume list`")
         );
     }
-    if registry.volumes[&id].is_being_renamed() {
+    if registry.volumes[&id].is_being_renamed() || !registry.volume(id).is_live() {
         return Err(unconfirmed(&format!(
             "{name} has its new name, but too few servers have confirmed that, so the old one could be \
              back if the manager's database were lost now"
@@ -106,10 +106,12 @@ pub(crate) fn check_deletion(
     // A server that has discarded a volume no longer reports it, but neither did it before it had one.
     let has_it = |_, server: &ServerLiveness| match server.volume(id) {
         Some(status) => status.revision >= volume.revision,
-        None if volume.is_remnant() => false,
+        None if !volume.is_deleted => false,
         None => (liveness.deleted_at(id)).is_none_or(|at| server.has_spoken_since(at)),
     };
-    if !entry.awaits_deletion() && has_quorum(liveness, volume.code, log_members(volume), has_it) {
+    let is_recorded =
+        !entry.awaits_purge() && entry.trashed_at_seconds == volume.trashed_at_seconds;
+    if is_recorded && has_quorum(liveness, volume.code, log_members(volume), has_it) {
         return Ok(());
     }
     Err(unconfirmed(&format!(

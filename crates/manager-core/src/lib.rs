@@ -46,6 +46,7 @@ mod spreading;
 mod status;
 mod steward;
 mod ties;
+mod trash;
 mod upkeep;
 mod vote_checks;
 mod watchers;

@@ -685,6 +685,7 @@ impl Parts<'_> {
             && (next.shares.iter().all(|it| groups.contains(&it.group))
                 || regrouping::explains(registry, next))
             && (next.name == entry.record.name || next.name == entry.name || next.is_remnant())
+            && entry.explains_trash(next)
             && next.grants.fenced.iter().all(has_ended)
             && entry.explains_snapshots(next)
             && (next.grants.epoch == entry.record.grants.epoch || may_turn_epoch)
@@ -711,7 +712,12 @@ impl Parts<'_> {
             }
             (false, false) => (next::copy(&entry.record), Cause::Other),
         };
-        if entry.needs_new_epoch() {
+        // The trash keeps the volume, but no grant of it, known or not.
+        let enters_trash = entry.trashed_at_seconds.is_some() && entry.record.is_live();
+        if !entry.awaits_purge() {
+            next.trashed_at_seconds = entry.trashed_at_seconds;
+        }
+        if entry.needs_new_epoch() || enters_trash {
             next.grants = Grants {
                 epoch: next.revision,
                 fenced: Vec::new(),
@@ -744,7 +750,7 @@ impl Parts<'_> {
     /// The next record on the way to a rollback, or to a deletion that leaves pins for clones.
     fn reset(&self, id: VolumeId) -> Option<Volume> {
         let (entry, volume) = (&self.registry.volumes[&id], self.registry.volume(id));
-        let is_due = match entry.awaits_deletion() {
+        let is_due = match entry.awaits_purge() {
             true => (volume.pins.iter()).any(|it| self.registry.may_have_heirs(id, it)),
             false => entry.wanted_rollback.is_some(),
         };
@@ -753,7 +759,7 @@ impl Parts<'_> {
         }
 
         let plan = self.placer().idle_plan(volume);
-        let Some(pin) = entry.wanted_rollback.filter(|_| !entry.is_deleted) else {
+        let Some(pin) = entry.wanted_rollback.filter(|_| !entry.awaits_purge()) else {
             return Some(next::leave_remnant(volume, plan));
         };
         Some(next::roll_back(volume, pin, plan).expect("no pin goes before a rollback"))

@@ -16,15 +16,16 @@ use std::time::{Duration, Instant};
 use stonework_control::message::{AdminRequest, Reply, Request, Response, Stamp};
 use stonework_control::{
     Allowance, BearerRequest, Cause, NodeView, Placement, Refusal, RefusalKind, Role, Scope,
-    Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, VolumeView, tenant_of,
+    Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, TrashRequest, VolumeView,
+    tenant_of,
 };
-use stonework_map::Limits;
+use stonework_map::{Limits, VolumeId};
 use stonework_mutant::mutant;
 
 use crate::long_polls::Link;
 use crate::names;
 use crate::registry::{Registry, Target, VolumeEntry};
-use crate::requests::{attachments, idempotency, tenancy};
+use crate::requests::{attachments, idempotency, tenancy, trash};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -284,6 +285,7 @@ impl TenantRights<'_> {
         match request {
             ShowVolume { name }
             | DeleteVolume { name, force: _ }
+            | PurgeVolume { name, force: _ }
             | FlattenVolume { name, cancel: _ }
             | ReconnectClients { name }
             | CheckSettings {
@@ -352,6 +354,24 @@ impl TenantRights<'_> {
                 }
             }
 
+            Trash(TrashRequest::List {
+                tenant: wanted,
+                after: _,
+            }) => narrow(wanted, tenant),
+            Trash(TrashRequest::Show(id) | TrashRequest::Purge(id)) => {
+                self.find_own_id(*id).map(drop)
+            }
+            Trash(TrashRequest::Restore { id, name }) => {
+                self.check_own(name)?;
+                let volume = self.find_own_id(*id)?;
+                if !registry.trash().contains(id) {
+                    return Ok(());
+                }
+                let (before, _) = tenancy::charge(registry, tenant, None);
+                let (after, _) = tenancy::charge(registry, tenant, Some(volume));
+                self.check_quota(after.saturating_sub(before), 1)
+            }
+
             SelectVolumes {
                 selection: Selection { tenant: wanted, .. },
                 after: _,
@@ -380,6 +400,19 @@ impl TenantRights<'_> {
         self.check_own(name)?;
         let id = self.registry.find_volume(name).map_err(screen_refusal)?;
         Ok(&self.registry.volumes[&id])
+    }
+
+    /// Another's id gets the same refusal as one that no volume has.
+    fn find_own_id(&self, id: VolumeId) -> Result<&VolumeEntry, Refusal> {
+        let volume = self.registry.volumes.get(&id);
+        let volume = volume.filter(|it| tenant_of(&it.name) == Some(self.tenant));
+        let volume = volume.ok_or_else(|| screen_refusal(trash::not_in_trash(id)))?;
+        if self.registry.doubts_name(id) && self.registry.trash().contains(&id) {
+            return Err(forbidden(
+                "since the manager's restore, only an admin can vouch for this volume",
+            ));
+        }
+        Ok(volume)
     }
 
     fn check_host(&self, host: &String) -> Result<(), Refusal> {
@@ -440,7 +473,7 @@ impl TenantRights<'_> {
 
     fn check_quota(&self, added_bytes: u64, added_volumes: u64) -> Result<(), Refusal> {
         let (name, allowance) = (self.tenant, self.allowance);
-        let (charged_bytes, volumes) = tenancy::charge(self.registry, name);
+        let (charged_bytes, volumes) = tenancy::charge(self.registry, name, None);
         let left_bytes = (allowance.quota_bytes).saturating_sub(charged_bytes);
         let message = if self.is_repeated {
             return Ok(());
@@ -487,6 +520,7 @@ fn screen_reply(scope: &Scope, reply: Reply) -> Response {
         | Reply::Snapshots(_)
         | Reply::Health(_)
         | Reply::Tenants(_)
+        | Reply::Trash(_)
         | Reply::ApiTokens(_) => reply,
         _ => return Err(forbidden("this token may not see the reply")),
     })

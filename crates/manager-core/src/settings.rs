@@ -18,6 +18,7 @@ pub struct Settings {
     pub grace: Duration,
     pub stall: Duration,
     pub holder_grace: Duration,
+    pub trash: Duration,
     pub max_down: Option<usize>,
     pub moves_per_server: usize,
     pub max_provisioned_percent: Option<u32>,

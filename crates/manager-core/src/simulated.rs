@@ -31,6 +31,8 @@ pub struct SimulatedSettings {
     pub grace: Duration,
     /// How long a holder may be out of touch while it is needed.
     pub holder_grace: Duration,
+    /// How long a deleted volume stays in the trash.
+    pub trash: Duration,
     /// No group is founded on a server that has this many shards. A few keep a run short.
     pub shards_per_server: usize,
     /// So many volumes are reviewed twice a second. With a few, a small cluster waits as a fleet does.
@@ -178,6 +180,11 @@ impl Simulated {
         LOOKUPS.take();
         work(&mut self.manager);
         self.lookups += LOOKUPS.take();
+    }
+
+    /// Changes [`SimulatedSettings::trash`], from the next start on.
+    pub fn set_trash_time(&mut self, time: Duration) {
+        self.settings.trash = time;
     }
 
     /// Sets the wall clock back to 1970.
@@ -355,6 +362,7 @@ fn start(
         grace: given.grace,
         stall: given.grace,
         holder_grace: given.holder_grace,
+        trash: given.trash,
         max_down: None,
         moves_per_server: given.moves_per_server,
         max_provisioned_percent: None,

@@ -37,6 +37,10 @@ pub struct Config {
     #[serde(default = "default_holder_grace_seconds")]
     #[serde(deserialize_with = "units::seconds")]
     pub holder_grace_seconds: u64,
+    /// How long a deleted volume stays in the trash, unless its space is needed.
+    #[serde(default = "default_trash_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
+    pub trash_seconds: u64,
     /// While more servers than this are down, none is replaced: the fault is likelier to be in the
     /// network or the power than in their disks. The default is one server in twenty, and at least
     /// two.
@@ -119,6 +123,10 @@ fn default_holder_grace_seconds() -> u64 {
     180
 }
 
+fn default_trash_seconds() -> u64 {
+    24 * 60 * 60
+}
+
 fn default_moves_per_server() -> NonZeroUsize {
     const { NonZeroUsize::new(2).unwrap() }
 }
@@ -139,6 +147,7 @@ impl Config {
             grace_seconds: default_grace_seconds(),
             stall_seconds: default_stall_seconds(),
             holder_grace_seconds: default_holder_grace_seconds(),
+            trash_seconds: default_trash_seconds(),
             max_down: None,
             moves_per_server: default_moves_per_server(),
             max_provisioned_percent: None,

@@ -30,6 +30,7 @@ const HAS_ADDITIONS: u8 = 2;
 enum Addition {
     Keys(Vec<WrappedKey>),
     Reseating(Reseating),
+    TrashedAt(u64),
 }
 
 impl Addition {
@@ -38,7 +39,8 @@ impl Addition {
         let keys = (!volume.keys.is_empty()).then(|| Self::Keys(volume.keys.clone()));
         let reseating = (volume.log.reseating != Reseating::default())
             .then(|| Self::Reseating(volume.log.reseating.clone()));
-        [keys, reseating].into_iter().flatten().collect()
+        let trashed = volume.trashed_at_seconds.map(Self::TrashedAt);
+        [keys, reseating, trashed].into_iter().flatten().collect()
     }
 
     /// The addition may be a liar's.
@@ -46,6 +48,7 @@ impl Addition {
         match self {
             Self::Keys(keys) => volume.keys = keys,
             Self::Reseating(reseating) => volume.log.reseating = reseating,
+            Self::TrashedAt(seconds) => volume.trashed_at_seconds = Some(seconds),
         }
     }
 }
@@ -84,7 +87,7 @@ macro_rules! encode_and_decode {
 
 encode_and_decode! {
     id, revision, size_bytes, block_bytes, code, limits, generation, user, last_writer, log, mark, view,
-    pins, shares, ancestry; flags; grants, name; additions: keys
+    pins, shares, ancestry; flags; grants, name; additions: keys, trashed_at_seconds
 }
 
 fn flags_of(volume: &Volume, additions: &[Addition]) -> u8 {

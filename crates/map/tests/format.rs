@@ -80,6 +80,15 @@ fn the_bytes_of_a_record_with_changed_seats_stay_as_they_are() {
     assert!(!volume.is_well_formed());
 }
 
+#[test]
+fn the_bytes_of_a_record_in_the_trash_stay_as_they_are() {
+    let mut volume = plain();
+    volume.trashed_at_seconds = Some(7);
+    let bytes = borsh::to_vec(&Signed::new(volume.clone(), &manager())).unwrap();
+    assert_eq!(*verify::<Volume>(&bytes).unwrap(), volume);
+    assert!(bytes[..bytes.len() - 64].ends_with(&[1, 0, 0, 0, 2, 7, 0, 0, 0, 0, 0, 0, 0]));
+}
+
 /// A liar can raise its seat's number into a later term by restarting often enough.
 #[test]
 fn no_seat_raises_its_logs_term() {

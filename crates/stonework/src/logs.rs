@@ -161,6 +161,7 @@ mod tests {
         let settings = SimulatedSettings {
             grace: Duration::MAX,
             holder_grace: Duration::ZERO,
+            trash: Duration::from_secs(60),
             shards_per_server: 1,
             reviews_per_tick: 1024,
             moves_per_server: 2,

@@ -40,6 +40,7 @@ mod tenant;
 mod throttle;
 mod token;
 mod top;
+mod trash;
 mod upgrade;
 mod usage;
 mod volume;
@@ -81,6 +82,8 @@ enum Command {
     /// Take, list and delete snapshots
     #[command(after_help = NAME_AND_ID)]
     Snap(snap::Arguments),
+    /// List, restore and purge deleted volumes
+    Trash(trash::Arguments),
     /// Set the quotas of tenants, which manage their own volumes through the HTTP API
     Tenant(tenant::Arguments<tenant::TenantCommand>),
     /// Make, list and revoke tokens for the HTTP API
@@ -143,6 +146,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Revoke(arguments) => token::revoke(arguments),
         Command::Volume(arguments) => volume::run(arguments),
         Command::Snap(arguments) => snap::run(arguments),
+        Command::Trash(arguments) => trash::run(arguments),
         Command::Tenant(arguments) => tenant::run(arguments),
         Command::ApiToken(arguments) => tenant::run_token(arguments),
         Command::Status(arguments) => status::run(arguments),

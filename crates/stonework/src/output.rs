@@ -99,6 +99,12 @@ pub fn json_failure(failure: &Failure) {
     }
 }
 
+/// A time since 1970. No later date can be printed than one in the year 9999.
+pub fn date(seconds: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds.min(253_402_300_799));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
 /// An error has the code of the refusal or the failed call that is among its causes.
 fn classify(error: &anyhow::Error) -> Failure {
     let cause = error.chain().find_map(|cause| {

@@ -1,6 +1,6 @@
 //! `stonework snap`: takes, lists and deletes snapshots.
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Instant;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -10,7 +10,7 @@ use stonework_control::{Cause, Error, Size, SnapshotName, SnapshotState, Snapsho
 
 use crate::admin::Admin;
 use crate::clones;
-use crate::output::{say, table};
+use crate::output::{date, say, table};
 use crate::prompt::Prompt;
 use crate::volume::{ask_patiently, await_confirmation};
 
@@ -112,12 +112,11 @@ pub fn after_flattening<T>(
 }
 
 fn row(snapshot: &SnapshotView) -> [String; 5] {
-    let taken_at = UNIX_EPOCH + Duration::from_secs(snapshot.taken_at_seconds);
     let nodes = Vec::from_iter(snapshot.attachments.iter().map(|it| it.node.as_str()));
     [
         snapshot.name.clone(),
         Size(snapshot.size_bytes).to_string(),
-        humantime::format_rfc3339_seconds(taken_at).to_string(),
+        date(snapshot.taken_at_seconds),
         snapshot.state.to_string(),
         if nodes.is_empty() {
             "-".into()

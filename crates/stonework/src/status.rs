@@ -61,6 +61,10 @@ fn show(status: &Status) {
     let [used, free, provisioned] = [space.used_bytes, space.free_bytes, space.provisioned_bytes]
         .map(|bytes| Size(bytes).rounded());
     say!("space:    {used} used, {free} free, {provisioned} of volumes");
+    if space.trashed_volumes > 0 {
+        let stored = Size(space.trashed_bytes).rounded();
+        say!("trash:    {}, with {stored}", space.trashed_volumes);
+    }
     let releases = &status.releases;
     let others = match releases.nodes_on_other_releases {
         0 => String::new(),

@@ -1,7 +1,5 @@
 //! `stonework tenant` and `stonework api-token`: who may call the HTTP API, and for what.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
@@ -11,7 +9,7 @@ use stonework_control::{
 
 use crate::admin::Admin;
 use crate::limits;
-use crate::output::{say, table};
+use crate::output::{date, say, table};
 use crate::volume::await_end_of_right;
 
 #[derive(Args)]
@@ -184,7 +182,6 @@ pub fn run_token(Arguments { command, admin }: Arguments<TokenCommand>) -> Resul
 }
 
 fn token_row(token: &ApiTokenView) -> [String; 4] {
-    let date = |it| humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(it)).to_string();
     [
         token.name.clone(),
         token.scope.to_string(),

@@ -32,6 +32,10 @@ pub fn df(admin: &Admin) -> Result<()> {
             status.servers.up,
             status.servers.total
         );
+        if status.space.trashed_bytes > 0 {
+            let stored = rounded(status.space.trashed_bytes);
+            say!("the trash stores {stored}, which guests get when they need it");
+        }
     })
 }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
     AttachmentView, CodeChoice, Error, ManagerClient, NewSize, NodeView, Placement, Refusal,
@@ -21,8 +20,8 @@ use crate::image;
 use crate::libvirt;
 use crate::limits;
 use crate::output::{say, table};
-use crate::prompt::Prompt;
 use crate::subject;
+use crate::trash;
 use crate::usage;
 
 #[derive(Args)]
@@ -114,20 +113,9 @@ enum Command {
         #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
-    /// Destroy a volume and all its data. Once this has succeeded, no host can use it, and it
-    /// cannot come back
-    Delete {
-        /// The volume
-        name: String,
-        /// Delete it even if it is attached
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        prompt: Prompt,
-        /// How long to wait for the servers to confirm that; 0 does not wait
-        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
-        wait: u64,
-    },
+    /// Put a volume and its snapshots into the trash, which keeps them for a day while there is room. Once
+    /// this has succeeded, no host can use it, and its name is free
+    Delete(trash::Delete),
     /// Let a gateway serve a volume, and print its secret URI; or let a library client open it
     Attach(Attach),
     /// Copy a raw image into a volume, skipping blocks of zeros
@@ -225,7 +213,7 @@ impl Command {
     /// The name of the existing volume that the command is about.
     fn subject(&mut self) -> Option<&mut String> {
         match self {
-            Self::Create { .. } | Self::List => None,
+            Self::Create { .. } | Self::List | Self::Delete(_) => None,
             Self::Du { name } => name.as_mut(),
             Self::Clone(it) => Some(&mut it.source.volume),
             Self::ExportDiff(it) => Some(&mut it.name.volume),
@@ -235,7 +223,6 @@ impl Command {
             | Self::Resize { name, .. }
             | Self::Limit { name, .. }
             | Self::Rename { old: name, .. }
-            | Self::Delete { name, .. }
             | Self::Attach(Attach { name, .. })
             | Self::Import(image::ImportArguments { name, .. })
             | Self::Export(image::ExportArguments { name, .. })
@@ -247,9 +234,6 @@ impl Command {
 
 pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
-    if let Command::Delete { name, .. } = &command {
-        subject::check_not_deleted(&mut manager, name)?;
-    }
     let meant = match command.subject() {
         Some(name) => subject::keep_to(&mut manager, name)?,
         None => None,
@@ -342,21 +326,7 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             await_confirmation(wait, || manager.check_name(&volume))?;
             admin.print(&volume, |_| say!("{old} is now {new}"))
         }
-        Command::Delete {
-            name,
-            force,
-            prompt,
-            wait,
-        } => {
-            if prompt.is_wanted(&admin) {
-                ask_before_deleting(&admin, &mut manager, &prompt, &name, force)?;
-            }
-            let id = manager.delete_volume(&name, force)?;
-            await_confirmation(wait, || manager.check_deletion(id))?;
-            admin.print(&json!({ "name": name, "deleted": true }), |_| {
-                say!("deleted {name}")
-            })
-        }
+        Command::Delete(arguments) => trash::delete(&admin, &mut manager, arguments),
         Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
         Command::Import(arguments) => image::import(&admin, meant, arguments),
         Command::ImportDiff(import) => image::import_diff(&admin, meant, import),
@@ -375,30 +345,6 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
 pub fn whole_blocks(Size(bytes): Size, block_bytes: u32) -> u64 {
     let rounded = bytes.checked_next_multiple_of(block_bytes.into());
     rounded.filter(|_| bytes >= 1 << 20).unwrap_or(bytes)
-}
-
-/// Asks nothing about a volume that has never been opened, or whose deletion will be refused.
-fn ask_before_deleting(
-    admin: &Admin,
-    manager: &mut ManagerClient,
-    prompt: &Prompt,
-    name: &str,
-    force: bool,
-) -> Result<()> {
-    let volume = match manager.show_volume(name) {
-        Err(error) if error.refusal() == Some(RefusalKind::NotFound) => return Ok(()),
-        result => result?,
-    };
-    let data = match volume.usage.used_bytes {
-        _ if !volume.attachments.is_empty() && !force => return Ok(()),
-        0 if volume.generation == 1 && volume.attachments.is_empty() => return Ok(()),
-        // The latest writes are not counted yet.
-        0 => "any data in it".into(),
-        bytes => format!("its {} of data", Size(bytes).rounded()),
-    };
-    prompt.confirm(admin, &format!("Destroy {name} and {data} for good?"))?;
-    manager.keep_to(&volume);
-    Ok(())
 }
 
 fn undone(name: &str, message: String) -> Refusal {

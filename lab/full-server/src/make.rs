@@ -216,6 +216,7 @@ impl Arguments {
             }],
             ancestry: Default::default(),
             is_deleted: false,
+            trashed_at_seconds: None,
             grants: Default::default(),
             name: format!("volume-{}", last.volume.0),
             keys: Vec::new(),

@@ -95,6 +95,7 @@ impl Cluster {
         let settings = SimulatedSettings {
             grace,
             holder_grace: grace,
+            trash: Duration::from_secs(60),
             shards_per_server: 2,
             reviews_per_tick: 1024,
             moves_per_server: 2,

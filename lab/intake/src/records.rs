@@ -126,6 +126,7 @@ pub fn records(
             reseating: Default::default(),
         },
         is_deleted: false,
+        trashed_at_seconds: None,
         limits: Default::default(),
         view: Default::default(),
         pins: Default::default(),

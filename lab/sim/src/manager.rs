@@ -89,6 +89,7 @@ fn settings(setup: &Setup) -> SimulatedSettings {
     SimulatedSettings {
         grace: Duration::from_secs(if is_free { 5 } else { 40 }),
         holder_grace: HOLDER_GRACE,
+        trash: Duration::ZERO,
         shards_per_server: setup.groups,
         reviews_per_tick: 1024,
         moves_per_server: 2 * usize::from(is_free),

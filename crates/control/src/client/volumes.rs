@@ -8,7 +8,7 @@ use super::{Error, ManagerClient, all_pages, reply};
 use crate::message::{AdminRequest, BadMessage, Reply, Request, Stamp};
 use crate::{
     Placement, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotState, SnapshotView,
-    VolumeSpec, VolumeView,
+    TrashRequest, TrashView, VolumeSpec, VolumeView,
 };
 
 /// For admins: volumes.
@@ -196,7 +196,7 @@ impl ManagerClient {
         )
     }
 
-    /// Begins to destroy a volume and its data, and returns its id. One that is attached takes
+    /// Begins to put a volume into the trash, and returns its id. One that is attached takes
     /// `force`. Until [`Self::check_deletion`] succeeds, hosts may still use the volume, and a loss of
     /// the manager's database may bring it back.
     pub fn delete_volume(&mut self, name: &str, force: bool) -> Result<VolumeId, Error> {
@@ -208,7 +208,7 @@ impl ManagerClient {
         .map(VolumeId)
     }
 
-    /// Succeeds if the volume is gone for good. The refusal is [`RefusalKind::Unconfirmed`] while too
+    /// Succeeds if the volume's deletion or purge holds for good. The refusal is [`RefusalKind::Unconfirmed`] while too
     /// few servers know of that.
     pub fn check_deletion(&mut self, volume: VolumeId) -> Result<(), Error> {
         self.admin(AdminRequest::CheckDeletion(volume)).map(drop)
@@ -225,7 +225,7 @@ impl ManagerClient {
         if !is_meant(&self.show_volume(name)?) {
             return Ok(false);
         }
-        let request = AdminRequest::DeleteVolume {
+        let request = AdminRequest::PurgeVolume {
             name: name.into(),
             force: true,
         };
@@ -303,6 +303,52 @@ impl ManagerClient {
             }),
             Volume
         )
+    }
+}
+
+/// For admins: the trash.
+impl ManagerClient {
+    /// The same as [`Self::delete_volume`], but nothing can bring the volume back.
+    pub fn purge_volume(&mut self, name: &str, force: bool) -> Result<VolumeId, Error> {
+        let name = name.into();
+        reply!(
+            self.admin(AdminRequest::PurgeVolume { name, force }),
+            Number
+        )
+        .map(VolumeId)
+    }
+
+    /// Every volume in the trash, by id.
+    pub fn list_trash(&mut self) -> Result<Vec<TrashView>, Error> {
+        all_pages(|last: Option<&TrashView>| {
+            let (tenant, after) = (None, last.map(|it| it.id));
+            reply!(
+                self.admin(TrashRequest::List { tenant, after }.into()),
+                Trash
+            )
+        })
+    }
+
+    /// The volume, if it is in the trash.
+    pub fn show_trashed(&mut self, id: VolumeId) -> Result<Option<TrashView>, Error> {
+        match reply!(self.admin(TrashRequest::Show(id).into()), Trash) {
+            Err(error) if error.refusal() == Some(RefusalKind::NotFound) => Ok(None),
+            shown => shown.map(|mut it| it.pop()),
+        }
+    }
+
+    /// Takes a volume out of the trash. That holds for good once [`Self::check_name`] succeeds.
+    pub fn restore_volume(&mut self, id: VolumeId, name: &str) -> Result<VolumeView, Error> {
+        let name = name.into();
+        reply!(
+            self.give_name(TrashRequest::Restore { id, name }.into()),
+            Volume
+        )
+    }
+
+    /// Begins to destroy a volume in the trash. It is gone once [`Self::check_deletion`] succeeds.
+    pub fn purge_trashed(&mut self, id: VolumeId) -> Result<(), Error> {
+        self.admin(TrashRequest::Purge(id).into()).map(drop)
     }
 }
 

@@ -460,6 +460,7 @@ pub fn first_record(setup: Setup) -> Volume {
         shares: (0..setup.groups as u32).map(share).collect(),
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         grants: Default::default(),
         name: "v".into(),
         keys: Vec::new(),

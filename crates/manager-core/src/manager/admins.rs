@@ -1,7 +1,7 @@
 //! Hands each admin's request to the part that has its rule, at most once.
 
 use stonework_control::message::{AdminRequest, Reply, Response, Stamp};
-use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret};
+use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret, TrashRequest};
 use stonework_map::{Access, PublicKey};
 
 use super::Manager;
@@ -12,7 +12,7 @@ use crate::registry::{Event, Target};
 use crate::requests::idempotency::{self, Subject};
 use crate::requests::{
     attachments, clones, keys, maintenance, nodes, reconnection, repeats, salvage, servers,
-    snapshots, tenancy, tokens, volumes,
+    snapshots, tenancy, tokens, trash, volumes,
 };
 use crate::small_disks;
 
@@ -189,8 +189,27 @@ impl Manager {
             RollBack { volume, snapshot } => {
                 clones::roll_back(registry, liveness, &SnapshotName { volume, snapshot })?
             }
-            DeleteVolume { name, force } => {
-                return volumes::delete(registry, &name, force).map(|id| Reply::Number(id.0));
+            DeleteVolume { name, force } => return self.delete_volume(&name, force),
+            PurgeVolume { name, force } => {
+                let id = match trash::last_bearer(registry, &name) {
+                    Some(id) => trash::purge(registry, liveness, id).map(|()| id),
+                    None => volumes::delete(registry, &name, force, None),
+                };
+                return id.map(|id| Reply::Number(id.0));
+            }
+            Trash(TrashRequest::List { tenant, after }) => {
+                let page = trash::list(registry, (tenant, after), planner.settings.trash);
+                return Ok(Reply::Trash(page));
+            }
+            Trash(TrashRequest::Show(id)) => {
+                return trash::show(registry, id, planner.settings.trash)
+                    .map(|it| Reply::Trash(vec![it]));
+            }
+            Trash(TrashRequest::Restore { id, name }) => {
+                trash::restore(registry, liveness, planner, (id, name))?
+            }
+            Trash(TrashRequest::Purge(id)) => {
+                return trash::purge(registry, liveness, id).map(done);
             }
             CheckDeletion(id) => {
                 return confirmation::check_deletion(registry, liveness, id).map(done);
@@ -322,6 +341,15 @@ impl Manager {
         };
         self.dispatch_events();
         Ok(Reply::Volume(self.views().volume(volume)))
+    }
+
+    /// Whoever deletes a volume to make room may need that with the next request, so the review does not wait.
+    fn delete_volume(&mut self, name: &str, force: bool) -> Response {
+        let has_trash = !self.planner.settings.trash.is_zero();
+        let trashed_at_seconds = has_trash.then_some(self.wall_clock.as_secs());
+        let id = volumes::delete(&mut self.registry, name, force, trashed_at_seconds)?;
+        self.review_trash();
+        Ok(Reply::Number(id.0))
     }
 
     fn show_volume(&self, name: &str) -> Response {

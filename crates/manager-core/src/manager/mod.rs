@@ -198,7 +198,7 @@ impl Manager {
         self.registry.set_entropy(entropy);
     }
 
-    /// Says how long ago 1970 was. Only tokens, terms and maintenance depend on it.
+    /// Says how long ago 1970 was. Only tokens, terms, maintenance and the trash depend on it.
     pub fn set_wall_clock(&mut self, wall_clock: Duration) {
         self.wall_clock = wall_clock;
         self.recovery.wall_clock = wall_clock;
@@ -484,6 +484,7 @@ impl Manager {
                 .promises
                 .release(&self.registry, &self.liveness, server);
         }
+        self.review_trash();
         self.records.unpark();
         self.upkeep.review_more(&self.registry, &self.liveness);
         if self.save_at <= now {
@@ -514,6 +515,14 @@ impl Manager {
                 )),
             }
         }
+    }
+
+    fn review_trash(&mut self) {
+        let (records, now) = (&self.records, self.liveness.now());
+        self.registry
+            .review_purges(|id| records.has_stalled(id, now));
+        let times = (self.planner.settings.trash, self.wall_clock.as_secs());
+        crate::trash::review(&mut self.registry, self.quotas.take_starved(), times);
     }
 
     fn review_upkeep(&mut self) {

@@ -82,9 +82,10 @@ fn raw_bytes(code: Code, bytes: u128) -> u128 {
 
 pub(super) fn promised_bytes(registry: &Registry) -> u128 {
     let groups = registry.groups_with_volumes();
-    groups
-        .map(|(group, volumes)| raw_bytes(group.code, volumes.bytes))
-        .sum()
+    let all = groups.map(|(group, volumes)| raw_bytes(group.code, volumes.bytes));
+    let trashed = registry.trash().iter().map(|&id| registry.volume(id));
+    let trashed = trashed.map(|it| raw_bytes(it.code, it.size_bytes.into()));
+    all.sum::<u128>().saturating_sub(trashed.sum())
 }
 
 pub(super) fn limit_bytes(registry: &Registry, space: &SpaceModel, limit_percent: u32) -> u128 {

@@ -69,7 +69,12 @@ pub(crate) fn room_parts(registry: &Registry, server: ServerId) -> Option<u64> {
 
 /// Whether the volumes' data leaves less than a fifth of the server.
 pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
-    needed_parts(registry, server) > usable_parts(registry, server) / 5 * 4
+    excess_parts(registry, server) > 0
+}
+
+/// By how many parts that is so.
+pub(crate) fn excess_parts(registry: &Registry, server: ServerId) -> u64 {
+    needed_parts(registry, server).saturating_sub(usable_parts(registry, server) / 5 * 4)
 }
 
 /// Whether the volumes' data leaves the server next to no room for new blocks.

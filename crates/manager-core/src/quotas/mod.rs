@@ -31,8 +31,8 @@ use stonework_volume::{charge_parts, cleanable_parts, committed_parts, live_part
 
 use self::disks::{FULL_MARGIN_PARTS, Purpose, is_binding};
 pub(crate) use self::disks::{
-    is_full, is_nearly_full, is_out_of_room, is_outgrown, room_parts, usable_log_bytes,
-    usable_parts,
+    excess_parts, is_full, is_nearly_full, is_out_of_room, is_outgrown, room_parts,
+    usable_log_bytes, usable_parts,
 };
 use self::loans::{FIRST_WRITES_BYTES, Loans, TRIFLE_PARTS, Wish, ahead_parts, max_garbage_parts};
 use self::promises::{Promises, cut, take_back};
@@ -64,6 +64,7 @@ pub(crate) struct Quotas {
     is_spare_space_withheld: bool,
     /// The volumes that have been refused all that they need since the last review.
     refused: BTreeSet<VolumeId>,
+    starved: BTreeSet<ServerId>,
 }
 
 /// The space is held by others, who are about to give it back.
@@ -83,6 +84,7 @@ impl Quotas {
             shrunken: BTreeSet::new(),
             is_spare_space_withheld: false,
             refused: BTreeSet::new(),
+            starved: BTreeSet::new(),
         };
         for &id in registry.kept_volumes() {
             quotas.make_way_for_new_shares(registry, registry.volume(id));
@@ -342,10 +344,18 @@ impl Quotas {
     ) -> bool {
         let mut is_coming = false;
         for &server in servers {
-            is_coming |=
+            let is_freed =
                 self.rounds.press(registry, server, except) | self.promises.is_freeing(server);
+            let needs_trash = !is_freed && registry.has_trash_on(server);
+            self.starved.extend(needs_trash.then_some(server));
+            is_coming |= is_freed || needs_trash;
         }
         is_coming
+    }
+
+    /// The servers on which only the trash can meet a need.
+    pub(crate) fn take_starved(&mut self) -> BTreeSet<ServerId> {
+        std::mem::take(&mut self.starved)
     }
 
     /// On small disks a volume's room ahead may take much of the servers that its new groups have in common with

@@ -235,8 +235,7 @@ impl Registry {
         let may_have_ended = |id: &AttachmentId| {
             later.grants.epoch != self.state.volume(later.id).grants.epoch
                 || later.grants.fenced.contains(id)
-                || later.is_deleted
-                || later.is_remnant()
+                || !later.is_live()
                 || (self.attachments[id].snapshot).is_some_and(|it| later.snapshot(it).is_none())
         };
         let ended = self

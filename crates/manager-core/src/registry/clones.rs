@@ -119,7 +119,7 @@ impl Registry {
 
     fn keys_as_tenants_heir(&self, id: VolumeId) -> Vec<(VolumeId, String, PinId)> {
         let volume = self.volume(id);
-        let ancestors = volume.ancestors().iter().filter(|_| !volume.is_remnant());
+        let ancestors = volume.ancestors().iter().filter(|_| volume.is_live());
         Vec::from_iter(ancestors.map(|it| (it.volume, self.tenant_key(id), it.pin)))
     }
 

@@ -220,6 +220,7 @@ fn volume_entry() -> VolumeEntry {
         wanted_flattening: Some(true),
         wanted_groups: vec![GroupId(11)],
         reconnect_below_bytes: 12,
+        trashed_at_seconds: None,
     }
 }
 
@@ -299,6 +300,7 @@ fn volume() -> Volume {
         }],
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         name: "v".into(),
         grants: Grants {
             epoch: 22,

@@ -34,6 +34,7 @@ mod snapshots;
 mod state;
 mod tenancy;
 mod terms;
+mod trash;
 mod volume_keys;
 mod volumes;
 
@@ -101,6 +102,10 @@ pub struct Registry {
     kept_volumes: BTreeSet<VolumeId>,
     /// Those of them that may be deleted or renamed only in the database.
     losing_names: BTreeSet<VolumeId>,
+    /// Those of them that are in the trash.
+    trash: BTreeSet<VolumeId>,
+    /// Those that have just left it for a purge, and whose space is about to come back.
+    purges: BTreeSet<VolumeId>,
     /// The volumes that have a record from before this term, and whose logs have not been asked since.
     unchecked: BTreeSet<VolumeId>,
     /// The volumes whose epochs of grants may be older than this term.
@@ -176,6 +181,8 @@ impl Registry {
             volume_names: BTreeMap::new(),
             kept_volumes: BTreeSet::new(),
             losing_names: BTreeSet::new(),
+            trash: BTreeSet::new(),
+            purges: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             inherited_epochs: BTreeSet::new(),
             group_volumes: (state.groups.keys())

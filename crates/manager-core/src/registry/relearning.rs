@@ -177,7 +177,7 @@ impl Registry {
             _ if record.name.is_empty() => {
                 old.map_or(format!("{UNNAMED_VOLUME}{id}"), |it| it.name.clone())
             }
-            _ if record.is_deleted => record.name.clone(),
+            _ if !record.is_live() => record.name.clone(),
             _ if self
                 .volume_names
                 .get(&record.name)

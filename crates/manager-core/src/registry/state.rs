@@ -246,6 +246,22 @@ pub(crate) struct VolumeEntry {
     pub(crate) wanted_groups: Vec<GroupId>,
     /// See [`stonework_control::Attachment::reconnect_below_bytes`].
     pub(crate) reconnect_below_bytes: u64,
+    /// Set if the deleted volume is to stay in the [trash](crate::trash). It ends the row, and takes no byte unless it
+    /// is set, as in the rows of earlier releases.
+    #[borsh(serialize_with = "write_last", deserialize_with = "read_last")]
+    pub(crate) trashed_at_seconds: Option<u64>,
+}
+
+fn write_last(value: &Option<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+    value.iter().try_for_each(|it| it.serialize(writer))
+}
+
+fn read_last(reader: &mut impl io::Read) -> io::Result<Option<u64>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    (!rest.is_empty())
+        .then(|| borsh::from_slice(&rest))
+        .transpose()
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -263,7 +279,8 @@ impl VolumeEntry {
             name,
             size_bytes: record.size_bytes,
             limits: record.limits,
-            is_deleted: record.is_deleted || record.is_remnant(),
+            is_deleted: !record.is_live(),
+            trashed_at_seconds: record.trashed_at_seconds,
             ended_attachments: Vec::new(),
             has_unknown_grants: false,
             must_void_unknown_grants: false,
@@ -290,6 +307,7 @@ impl VolumeEntry {
         let record = &self.record;
         !record.is_deleted
             && (self.needs_deletion()
+                || self.trashed_at_seconds != record.trashed_at_seconds
                 || self.wanted_rollback.is_some()
                 || self.needs_fence
                 || !self.ended_attachments.is_empty()
@@ -304,14 +322,20 @@ impl VolumeEntry {
             || (self.size_bytes, self.limits) != (self.record.size_bytes, self.record.limits)
     }
 
-    /// Whether the volume is deleted only in the database.
+    /// Whether the volume is deleted only in the database, with or without the trash.
     pub(crate) fn awaits_deletion(&self) -> bool {
-        self.is_deleted && !self.record.is_deleted && !self.record.is_remnant()
+        self.is_deleted && self.record.is_live()
+    }
+
+    /// Whether the volume's contents are to go, and its record still has them.
+    pub(crate) fn awaits_purge(&self) -> bool {
+        let is_purged = self.is_deleted && self.trashed_at_seconds.is_none();
+        is_purged && !self.record.is_deleted && !self.record.is_remnant()
     }
 
     /// Whether that is so, or the volume is a remnant that has lost its last pin.
     pub(crate) fn needs_deletion(&self) -> bool {
-        self.awaits_deletion() || self.record.is_remnant() && self.record.pins.is_empty()
+        self.awaits_purge() || self.record.is_remnant() && self.record.pins.is_empty()
     }
 
     /// Forgets the rollback, the flattening and the groups that the next record has.
@@ -391,6 +415,13 @@ impl VolumeEntry {
         (next.snapshots()).all(|it| self.record.snapshot(it.id).is_some() || is_wanted(it.id))
             && (self.record.snapshots())
                 .all(|it| next.snapshot(it.id).is_some() || is_deleted(it.id))
+    }
+
+    /// Whether the wishes explain that a proposal is in the trash, or is not. A deletion may have overtaken a restore
+    /// from there, or a purge a deletion.
+    pub(crate) fn explains_trash(&self, next: &Volume) -> bool {
+        [self.record.trashed_at_seconds, self.trashed_at_seconds].contains(&next.trashed_at_seconds)
+            || self.is_deleted && (self.needs_fence || self.awaits_purge())
     }
 
     /// Whether some of the volume's latest writes may have less than their full redundancy.

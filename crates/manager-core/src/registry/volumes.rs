@@ -386,6 +386,7 @@ impl Registry {
             volumes.deleted.insert(id);
         } else {
             self.kept_volumes.insert(id);
+            self.trash.extend(entry.trashed_at_seconds.map(|_| id));
             if entry.awaits_deletion() || entry.is_being_renamed() {
                 self.losing_names.insert(id);
             }
@@ -409,6 +410,7 @@ impl Registry {
             self.volume_names.remove(&entry.name);
         }
         self.losing_names.remove(&id);
+        self.trash.remove(&id);
         if self.kept_volumes.remove(&id) {
             for share in &volume.shares {
                 self.group_volumes

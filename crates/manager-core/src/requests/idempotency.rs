@@ -10,7 +10,7 @@
 //! made, and is refused if a later one has a [`Target`] in common with it.
 
 use stonework_control::message::{AdminRequest, Stamp};
-use stonework_control::{Refusal, RefusalKind};
+use stonework_control::{Refusal, RefusalKind, TrashRequest};
 
 use super::attachments;
 use crate::names;
@@ -37,6 +37,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         | AdminRequest::LimitVolume { name, .. }
         | AdminRequest::RenameVolume { new: name, .. }
         | AdminRequest::CloneVolume { name, .. }
+        | AdminRequest::Trash(TrashRequest::Restore { name, .. })
         | AdminRequest::FlattenVolume { name, .. }
         | AdminRequest::SalvageVolume { name, .. }
         | AdminRequest::RollBack { volume: name, .. }
@@ -46,7 +47,9 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         AdminRequest::AddServer { name, .. } | AdminRequest::DrainServer { name, .. } => {
             Subject::Server(name.clone())
         }
-        AdminRequest::DeleteVolume { name, .. } => Subject::DeletedVolume(name.clone()),
+        AdminRequest::DeleteVolume { name, .. } | AdminRequest::PurgeVolume { name, .. } => {
+            Subject::DeletedVolume(name.clone())
+        }
         AdminRequest::CreateSnapshot(name) | AdminRequest::DeleteSnapshot { name, .. } => {
             Subject::Snapshots(name.volume.clone())
         }
@@ -59,6 +62,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         | AdminRequest::Revoke { .. }
         | AdminRequest::Rename { .. }
         | AdminRequest::Tenancy(_)
+        | AdminRequest::Trash(TrashRequest::Purge(_))
         | AdminRequest::SetRebuildRate { .. } => Subject::Nothing,
         _ => return None,
     })
@@ -86,6 +90,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | SalvageVolume { name, .. }
         | RollBack { volume: name, .. }
         | DeleteVolume { name, .. }
+        | PurgeVolume { name, .. }
         | Detach {
             volume: name,
             node: None,
@@ -141,6 +146,8 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         Tenancy(CreateToken { name, .. } | RevokeToken { name }) => {
             vec![Target::Tenancy(format!("token {name}"))]
         }
+        Trash(TrashRequest::Restore { id, name }) => vec![volume_named(name), Target::Id(id.0)],
+        Trash(TrashRequest::Purge(id)) => vec![Target::Id(id.0)],
         SetRebuildRate { .. } => vec![Target::RebuildRate],
         Resume { .. } => vec![Target::Everything],
         ListVolumes { .. }
@@ -163,6 +170,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | Tenancy(ShowTenant { .. } | ListTenants { .. } | ShowToken { .. } | ListTokens { .. })
         | SelectVolumes { .. }
         | SelectHealth(_)
+        | Trash(TrashRequest::List { .. } | TrashRequest::Show(_))
         | ShowNode { .. }
         | CheckChange(_) => Vec::new(),
     }

@@ -19,4 +19,5 @@ pub(crate) mod servers;
 pub(crate) mod snapshots;
 pub(crate) mod tenancy;
 pub(crate) mod tokens;
+pub(crate) mod trash;
 pub(crate) mod volumes;

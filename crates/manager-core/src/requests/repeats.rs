@@ -38,7 +38,19 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
         (registry.idempotency_keys.values()).any(|it| it.targets == targets)
     };
     let gone = match request {
-        AdminRequest::DeleteVolume { name, .. }
+        AdminRequest::PurgeVolume { name, .. }
+            if new_name_of(name).is_none()
+                && super::trash::last_bearer(registry, name).is_some() =>
+        {
+            return Ok(());
+        }
+        AdminRequest::PurgeVolume { name, .. }
+            if let Err(gone) = registry.find_volume(name)
+                && new_name_of(name).is_some() =>
+        {
+            return Err(gone);
+        }
+        AdminRequest::DeleteVolume { name, .. } | AdminRequest::PurgeVolume { name, .. }
             if let Err(gone) = registry.find_volume(name)
                 && let Some(id) = registry.last_deleted(name)
                 && new_name_of(name).is_none() =>

@@ -200,8 +200,13 @@ fn check_replaceable(registry: &Registry, leaver: ServerId) -> Result<(), Refusa
         stuck.code,
         stuck.code.width(),
     );
+    let mut volumes = registry.volumes_in(stuck.id).live.iter();
+    let hint = match volumes.any(|id| registry.trash().contains(id)) {
+        true => ", or purge the volumes of that code in `stonework trash list`",
+        false => "",
+    };
     Err(Refusal::new(RefusalKind::NoPlacement, message)
-        .hint(format!("add a server in {domain} or in a new domain")))
+        .hint(format!("add a server in {domain} or in a new domain{hint}")))
 }
 
 /// Why these servers cannot be stopped yet. They can once all the other members of their groups and

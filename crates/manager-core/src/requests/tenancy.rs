@@ -108,6 +108,7 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
         registry.note_ended_right(&format!("the API tokens of {name}"));
     }
     registry.remove_tenant(name);
+    super::trash::limit(registry, name);
     audit!(INFO, tenant = name, tokens, "removed a tenant");
     Ok(())
 }
@@ -154,7 +155,7 @@ fn create_token(
 }
 
 fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusal> {
-    let (charged_bytes, volumes) = charge(registry, name);
+    let (charged_bytes, volumes) = charge(registry, name, None);
     let own = registry.volumes_of(Some(name), None);
     Ok(TenantView {
         name: name.into(),
@@ -165,16 +166,17 @@ fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusal> {
     })
 }
 
-/// The bytes and the volumes that count against a tenant's allowance.
+/// The bytes and the volumes that count against a tenant's allowance, also with one more volume.
 ///
 /// Nothing stops a guest from overwriting all of its volume, so a snapshot or a clone counts in full. So
 /// does a snapshot that the tenant has deleted, for as long as its own clones or snapshots need it. The
 /// charge must not show what another tenant's clone needs.
-pub(crate) fn charge(registry: &Registry, name: &str) -> (u64, u64) {
+pub(crate) fn charge(registry: &Registry, name: &str, added: Option<&VolumeEntry>) -> (u64, u64) {
     let own = Vec::from_iter(
         registry
             .volumes_of(Some(name), None)
-            .map(|id| &registry.volumes[&id]),
+            .map(|id| &registry.volumes[&id])
+            .chain(added),
     );
 
     let ancestors = own.iter().flat_map(|it| it.record.ancestors());
@@ -186,7 +188,10 @@ pub(crate) fn charge(registry: &Registry, name: &str) -> (u64, u64) {
         .filter(|it| tenant_of(&it.name) == Some(name))
         .flat_map(|it| it.record.pins.iter().map(|pin| (&it.record, pin)))
         .filter(|(volume, pin)| {
-            !pin.name.is_empty() || inherited.contains(&(volume.id, pin.id)) || volume.is_fork(pin)
+            let is_trashed = registry.trash().contains(&volume.id)
+                && added.is_none_or(|it| it.record.id != volume.id);
+            inherited.contains(&(volume.id, pin.id))
+                || !is_trashed && (!pin.name.is_empty() || volume.is_fork(pin))
         })
         .map(|(_, pin)| pin.size_bytes);
     let unpinned = own

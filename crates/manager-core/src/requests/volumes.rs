@@ -87,6 +87,7 @@ pub(crate) fn create(
         shares,
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         grants: Default::default(),
         name: name.clone(),
         keys: Vec::from_iter(registry.new_volume_key(id, is_plain)),
@@ -347,10 +348,12 @@ pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<
     Ok(id)
 }
 
+/// The volume goes to the trash if it is given a time of deletion.
 pub(crate) fn delete(
     registry: &mut Registry,
     name: &str,
     force: bool,
+    trashed_at_seconds: Option<u64>,
 ) -> Result<VolumeId, Refusal> {
     let id = registry.find_volume_to_change(name)?;
     if !force {
@@ -361,14 +364,21 @@ pub(crate) fn delete(
         })?;
     }
 
-    registry.want_deletion(id);
+    match trashed_at_seconds {
+        Some(seconds) => registry.want_trashed(id, seconds),
+        None => registry.want_deletion(id),
+    }
     audit!(
         INFO,
         volume = name,
         volume_id = id.0,
         force,
+        to_trash = trashed_at_seconds.is_some(),
         "deleted a volume"
     );
+    if let Some(tenant) = tenant_of(name).filter(|&it| registry.tenants.contains_key(it)) {
+        super::trash::limit(registry, tenant);
+    }
     Ok(id)
 }
 

@@ -10,6 +10,7 @@ use stonework_control::Available;
 use stonework_map::{BLOCK_BYTES, Code, ServerId};
 use stonework_volume::least_quota_parts;
 
+use crate::needs::Needs;
 use crate::planner::default_code::{default_code, largest, spread_parts};
 use crate::planner::placement::FLEET_SHARDS_PER_SERVER;
 use crate::quotas::room_parts;
@@ -27,7 +28,18 @@ type Rooms = BTreeMap<ServerId, u64>;
 pub(super) fn available(registry: &Registry, settings: &Settings) -> Vec<Available> {
     let shards_per_server = settings.shards_per_server;
     let room = |&server| Some((server, room_parts(registry, server)?));
-    let rooms: Rooms = registry.servers.keys().filter_map(room).collect();
+    let mut rooms: Rooms = registry.servers.keys().filter_map(room).collect();
+    for volume in registry.trash().iter().map(|&id| registry.volume(id)) {
+        // The trash gives way, but clones would go on keeping what they inherit.
+        let is_inherited =
+            (volume.pins.iter()).any(|it| registry.count_heirs(volume.id, it.id) > 0);
+        for share in volume.shares.iter().filter(|_| !is_inherited) {
+            let parts = Needs::of(volume, share).present_parts;
+            for server in members(registry.group(share.group)) {
+                rooms.entry(server).and_modify(|it| *it += parts);
+            }
+        }
+    }
     let of_code = |code: Code| {
         let mut left = rooms.clone();
         let in_groups = fill_groups(registry, code, &mut left);

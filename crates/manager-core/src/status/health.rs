@@ -169,6 +169,10 @@ impl<'a> HealthReport<'a> {
             let name = self.registry.volumes[&volume].name.as_str();
             troubled_logs.entry(trouble).or_default().push(name);
         }
+        let troubled_trash = self.registry.trash().iter();
+        let troubled_trash =
+            troubled_trash.filter(|id| affected.get(id) == Some(&Health::Unavailable));
+        let troubled_trash = names::list(troubled_trash.map(|id| &*self.registry.volumes[id].name));
         affected.retain(|&volume, _| !self.registry.is_deleted(volume));
         for (&volume, health) in &mut affected {
             if quotas::is_out_of_room(self.registry, self.registry.volume(volume)) {
@@ -250,6 +254,11 @@ impl<'a> HealthReport<'a> {
             format!("the deletion of {} waits for its servers, and its hosts are not fenced yet", it.name)
         }));
         notes.extend(self.lost_logs_of_deleted_volumes());
+        if !troubled_trash.is_empty() {
+            notes.push(format!(
+                "servers are missing for {troubled_trash} in the trash; if they are gone for good, run `stonework trash purge`"
+            ));
+        }
         let names = self.registry.volume_names().iter();
         let doubtful = names.filter(|&(_, &id)| self.registry.doubts_name(id));
         let doubtful = names::list(doubtful.map(|(name, _)| name.as_str()));
@@ -763,8 +772,12 @@ impl<'a> HealthReport<'a> {
             .volume_names()
             .values()
             .map(|&id| self.registry.volume(id));
+        let trashed = self.registry.trash().iter();
+        let trashed = trashed.map(|&id| super::trashed_bytes(self.registry.volume(id)));
         Space {
             fill_after_rebuild_permille,
+            trashed_volumes: self.registry.trash().len() as u64,
+            trashed_bytes: trashed.fold(0, u64::saturating_add),
             used_bytes: usages()
                 .map(|usage| usage.used_bytes)
                 .fold(0, u64::saturating_add),

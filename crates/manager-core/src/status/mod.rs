@@ -15,5 +15,5 @@ pub(crate) use self::health::HealthReport;
 pub(crate) use self::loads::Loads;
 pub(crate) use self::parents::parent_of;
 pub(crate) use self::suspects::Suspects;
-pub(crate) use self::usage::billed_usage;
+pub(crate) use self::usage::{billed_usage, trashed_bytes};
 pub(crate) use self::views::Views;

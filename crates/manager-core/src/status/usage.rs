@@ -60,6 +60,12 @@ pub(super) fn usage_of(volume: &Volume) -> VolumeUsage {
     }
 }
 
+/// What a volume in the trash keeps, with its snapshots.
+pub(crate) fn trashed_bytes(volume: &Volume) -> u64 {
+    let usage = usage_of(volume);
+    usage.stored_bytes.saturating_add(usage.snapshot_bytes)
+}
+
 /// The few volumes whose guests give the servers most work.
 pub(super) fn busiest(volumes: &[VolumeLoad]) -> Vec<VolumeLoad> {
     highest(volumes, |volume| {

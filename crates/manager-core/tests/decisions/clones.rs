@@ -394,24 +394,37 @@ fn a_rollback_that_waits_for_its_servers_outlasts_crashes_and_keeps_guests_away(
 
 #[test]
 fn families_of_volumes_agree_with_a_model_through_crashes_and_restores() {
+    play_seeds(seeds("CLONE_SEEDS"), |seed| play_family(seed, |it| it));
+}
+
+#[test]
+fn families_agree_with_the_model_while_their_deleted_volumes_are_in_the_trash() {
     play_seeds(seeds("CLONE_SEEDS"), |seed| {
-        let mut family = Family {
-            // The disks of every other seed are soon full.
-            world: with_image(
-                World::with_disks(9, [1 << 20, 60][seed as usize % 2], 1 << 30),
-                1,
-            ),
-            rng: ChaCha8Rng::seed_from_u64(seed),
-            contents: ["image", "image@1"]
-                .map(|it| (it.into(), vec![1; 256]))
-                .into(),
-        };
-        for step in 0..40 {
-            family.change(step);
-            family.disturb();
-        }
-        family.finish();
+        play_family(seed, |it| it.with_trash(20 * SECOND))
     });
+}
+
+fn play_family(seed: u64, make_world: fn(World) -> World) {
+    let mut family = Family {
+        // The disks of every other seed are soon full.
+        world: with_image(
+            make_world(World::with_disks(
+                9,
+                [1 << 20, 60][seed as usize % 2],
+                1 << 30,
+            )),
+            1,
+        ),
+        rng: ChaCha8Rng::seed_from_u64(seed),
+        contents: ["image", "image@1"]
+            .map(|it| (it.into(), vec![1; 256]))
+            .into(),
+    };
+    for step in 0..40 {
+        family.change(step);
+        family.disturb();
+    }
+    family.finish();
 }
 
 /// Volumes and snapshots, each with the byte that each of its blocks should be full of.

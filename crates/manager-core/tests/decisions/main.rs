@@ -65,6 +65,7 @@ mod space;
 mod spreading;
 mod standings;
 mod tenants;
+mod trash;
 mod turns;
 mod unequal_disks;
 mod votes;

@@ -10,7 +10,7 @@ use stonework_map::Access;
 
 use crate::world::*;
 
-fn issue(world: &mut World, byte: u8, scope: Scope) -> ApiSecret {
+pub fn issue(world: &mut World, byte: u8, scope: Scope) -> ApiSecret {
     let secret = ApiSecret([byte; 32]);
     let request = TenancyRequest::CreateToken {
         name: format!("token-{byte}"),
@@ -22,12 +22,12 @@ fn issue(world: &mut World, byte: u8, scope: Scope) -> ApiSecret {
     secret
 }
 
-fn tenant() -> Scope {
+pub fn tenant() -> Scope {
     Scope::Tenant { tenant: "t".into() }
 }
 
 /// The tenant has a volume of 4 MiB, and a quota of 12.
-fn world_with_tenant() -> (World, ApiSecret) {
+pub fn world_with_tenant() -> (World, ApiSecret) {
     let mut world = World::with_volume(6);
     allow(&mut world, Allowance::new(12 * MIB));
     world.create("t:v", 4 * MIB).unwrap();
@@ -44,7 +44,11 @@ fn borne(secret: &ApiSecret, request: AdminRequest) -> Request {
     }))
 }
 
-fn ask(world: &mut World, secret: &ApiSecret, request: AdminRequest) -> Result<Reply, RefusalKind> {
+pub fn ask(
+    world: &mut World,
+    secret: &ApiSecret,
+    request: AdminRequest,
+) -> Result<Reply, RefusalKind> {
     world.call("manager", borne(secret, request))
 }
 
@@ -189,7 +193,7 @@ fn a_pending_snapshot_is_charged_for_the_growth_of_its_volume() {
     ask(&mut world, &secret, resize(6)).unwrap();
 }
 
-fn allow(world: &mut World, allowance: Allowance) {
+pub fn allow(world: &mut World, allowance: Allowance) {
     let name = "t".into();
     (world.admin(TenancyRequest::SetTenant { name, allowance }.into())).unwrap();
 }

@@ -167,6 +167,7 @@ impl World {
         let settings = SimulatedSettings {
             grace: GRACE,
             holder_grace: HOLDER_GRACE,
+            trash: Duration::ZERO,
             shards_per_server: 12,
             reviews_per_tick,
             moves_per_server: 2,
@@ -203,6 +204,14 @@ impl World {
         }
         world.run(5 * SECOND);
         world
+    }
+
+    /// A world has no trash unless it is given one.
+    pub fn with_trash(mut self, time: Duration) -> Self {
+        self.manager.set_trash_time(time);
+        self.restart_manager();
+        self.run(10 * SECOND);
+        self
     }
 
     /// With the volume `v` of 4 MiB, which `a` holds, and whose first block is full of ones.

@@ -623,6 +623,7 @@ fn first_record(code: Code) -> Volume {
         }],
         ancestry: Default::default(),
         is_deleted: false,
+        trashed_at_seconds: None,
         grants: Default::default(),
         name: "v".into(),
         keys: Vec::new(),

@@ -151,6 +151,7 @@ impl Cluster {
             }],
             ancestry: Default::default(),
             is_deleted: false,
+            trashed_at_seconds: None,
             grants: Default::default(),
             name: "v".into(),
             keys: Vec::new(),

@@ -220,6 +220,7 @@ impl Rig {
             }],
             ancestry: Default::default(),
             is_deleted: false,
+            trashed_at_seconds: None,
             grants: Default::default(),
             name: "v".into(),
             keys: Vec::new(),

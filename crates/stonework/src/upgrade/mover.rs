@@ -218,7 +218,7 @@ impl Mover {
 
     fn discard(&mut self, temporary_name: &str) -> Result<()> {
         if self.reclaim(temporary_name)?.is_some() {
-            self.manager.delete_volume(temporary_name, false)?;
+            self.manager.purge_volume(temporary_name, false)?;
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ fn clones_outlive_their_parent_and_are_flattened_under_load_while_processes_die(
     let before = used_bytes(&cluster);
     run(
         &cluster,
-        "volume delete busy --force; volume delete idle --force",
+        "volume delete busy --force; volume delete idle --force; trash purge --all",
     );
     eventually("the space is back", || used_bytes(&cluster) + SIZE < before);
 }

@@ -552,7 +552,9 @@ fn a_server_that_was_away_frees_the_space_of_a_volume_deleted_meanwhile() {
     assert!(full >= 32 * MIB);
 
     cluster.kill("server-0").unwrap();
-    cluster.command("volume delete doomed --force").succeeds();
+    cluster
+        .command("volume delete doomed --force --purge")
+        .succeeds();
     cluster.kill("manager").unwrap();
     cluster.start(&[]).unwrap();
     cluster.wait_ok();

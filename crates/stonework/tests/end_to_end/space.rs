@@ -54,7 +54,13 @@ fn trim_gives_space_back() {
 
 #[test]
 fn a_deleted_volume_gives_its_space_back() {
-    space_comes_back(|cluster, _| drop(cluster.command("volume delete vol0 --force").succeeds()));
+    space_comes_back(|cluster, _| {
+        drop(
+            cluster
+                .command("volume delete vol0 --force --purge")
+                .succeeds(),
+        )
+    });
 }
 
 #[test]

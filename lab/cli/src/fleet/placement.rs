@@ -133,7 +133,7 @@ fn find_groups(plan: &Plan, admin: &mut ManagerClient, code: Code) -> Result<Gro
     }
     names
         .iter()
-        .try_for_each(|name| admin.delete_volume(name, true).map(drop))?;
+        .try_for_each(|name| admin.purge_volume(name, true).map(drop))?;
     Ok(groups)
 }
 

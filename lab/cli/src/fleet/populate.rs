@@ -227,7 +227,7 @@ pub(crate) fn time_attaches(arguments: &AttachArguments) -> Result<()> {
             );
             opened.write(0, vec![turn as u8 + 1; BLOCK_BYTES as usize])?;
         }
-        admin.delete_volume(&volume, true)?;
+        admin.purge_volume(&volume, true)?;
         (0..ATTACHES_EACH)
             .try_for_each(|turn| admin.remove_node(&format!("{volume}-{turn}"), true))?;
     }

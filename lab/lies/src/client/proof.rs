@@ -161,7 +161,7 @@ fn on_new_volume<T>(
         code: target.code,
     })?;
     let outcome = work(&name);
-    let deleted = target.admin()?.delete_volume(&name, true);
+    let deleted = target.admin()?.purge_volume(&name, true);
     outcome.and_then(|outcome| Ok(deleted.map(|_| outcome)?))
 }
 

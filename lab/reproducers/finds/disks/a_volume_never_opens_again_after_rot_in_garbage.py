@@ -21,7 +21,7 @@ def play():
     with Cluster(capacity=[512 * M] * 6) as c:
         disk = Nbd(c.volume("gone", "64M"))
         assert not any(disk.write(0, pattern(index, 4096)) for index in range(200))
-        c.sh("volume", "delete", "gone", "--force")
+        c.sh("volume", "delete", "gone", "--purge", "--force")
         uri, written = c.volume("v", "16M"), pattern("v", M)
         assert not Nbd(uri).write(0, written)
         c.sh("status", "--wait-ok", 60)

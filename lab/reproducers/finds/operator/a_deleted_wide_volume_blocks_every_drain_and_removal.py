@@ -15,7 +15,7 @@ def play():
     with Site(servers=10) as c:
         assert not Nbd(c.volume("v", "8M")).write(0, pattern(0, M))
         c.sh("volume", "create", "trial", "--size", "8M", "--code", "4+2" if IS_CONTROL else "8+2")
-        c.sh("volume", "delete", "trial")
+        c.sh("volume", "delete", "trial", "--purge")
         c.wait_ok()
 
         status, text = c.run("server", "drain", "s9")

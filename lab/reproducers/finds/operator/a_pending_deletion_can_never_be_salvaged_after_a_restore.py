@@ -27,7 +27,7 @@ def play():
         for name in lost:
             c.sh("server", "remove", name, "--force")
         c.wait(lambda: "without them" in c.run("volume", "salvage", "web")[1])
-        assert c.run("volume", "delete", "web", "--force", "--wait", 1)[0] == 1
+        assert c.run("volume", "delete", "web", "--purge", "--force", "--wait", 1)[0] == 1
 
         if "restore" in sys.argv and not IS_CONTROL:
             c.back_up()
@@ -49,9 +49,9 @@ def play():
             say("salvage:", *c.run("volume", "salvage", "web", "--force"))
         if "restore" in sys.argv:
             # A restore may forget a deletion that has not succeeded, and MANAGER.md has the admin repeat it.
-            comes_true(lambda: c.confirm_names() or c.run("volume", "delete", "web", "--force", "--wait", 5)[0] in (0, 3), 20)
+            comes_true(lambda: c.confirm_names() or c.run("volume", "delete", "web", "--purge", "--force", "--wait", 5)[0] in (0, 3), 20)
         if not comes_true(lambda: c.run("volume", "create", "web", "--size", "4M")[0] == 0, 15):
-            say("delete:", *c.run("volume", "delete", "web", "--force", "--wait", 1))
+            say("delete:", *c.run("volume", "delete", "web", "--purge", "--force", "--wait", 1))
             return "the deletion never ends: the salvage demands a `manager confirm` that does not know the name"
 
 

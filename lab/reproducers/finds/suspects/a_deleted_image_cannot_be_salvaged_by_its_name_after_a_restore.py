@@ -18,7 +18,7 @@ from suspects_kit import IS_CONTROL, Site, block, main, servers
 def case():
     with Site(capacity=[96 * M] * 6) as c:
         assert not Nbd(c.volume("first", "16M")).write(0, block("data"))
-        c.sh("volume", "delete", "first", "--force")
+        c.sh("volume", "delete", "first", "--purge", "--force")
         c.back_up()
         assert not Nbd(c.volume("base", "16M")).write(0, block("data"))
         c.sh("volume", "detach", "base")
@@ -26,7 +26,7 @@ def case():
         c.sh("volume", "clone", "base@v1", "web")
         if IS_CONTROL:
             c.back_up()
-        c.sh("volume", "delete", "base")
+        c.sh("volume", "delete", "base", "--purge")
         c.restore()
         c.sh("manager", "resume")
         for volume in c.ask("volume", "list"):
@@ -43,7 +43,7 @@ def case():
             c.start(name)
         time.sleep(4)
 
-        say("delete:", *c.run("volume", "delete", "web", "--wait", 1))
+        say("delete:", *c.run("volume", "delete", "web", "--purge", "--wait", 1))
         # The restore has found only a record without a name.
         unnamed = re.search(r"salvage.* (recovered-volume-\d+)", c.run("status")[1])
         for name in "web", unnamed[1] if unnamed else "base":

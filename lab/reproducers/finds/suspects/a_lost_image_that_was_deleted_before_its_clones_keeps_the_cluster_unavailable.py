@@ -23,7 +23,7 @@ def case():
         c.sh("snap", "create", "image@v1")
         c.sh("volume", "clone", "image@v1", "web")
         if not CONTROL:
-            c.sh("volume", "delete", "image")
+            c.sh("volume", "delete", "image", "--purge")
         c.wait_ok()
         time.sleep(2)
 
@@ -37,7 +37,7 @@ def case():
         time.sleep(4)
 
         for name in "web", "image":
-            say("delete:", *c.run("volume", "delete", name, "--wait", 1))
+            say("delete:", *c.run("volume", "delete", name, "--purge", "--wait", 1))
             say("salvage:", *c.run("volume", "salvage", name, "--force"))
         is_ill, _ = c.run("status", "--wait-ok", 20)
         say(c.run("status")[1])

@@ -27,7 +27,7 @@ def case():
         c.sh("volume", "detach", "image")
         c.sh("snap", "create", "image@v1")
         c.sh("volume", "clone", "image@v1", "web")
-        c.sh("volume", "delete", "image")
+        c.sh("volume", "delete", "image", "--purge")
         c.sh("volume", "create", NAME, "--size", "16M")
         c.wait_ok()
         time.sleep(2)

@@ -41,12 +41,13 @@ function showSummary({ status, gateways, gateways_up, available: [available] }) 
   const part = (name, good, all) => stat(name, good < all ? "degraded" : "", integer(good), `of ${integer(all)}`);
   const { space } = status;
   const size = `of ${bytes(space.used_bytes + space.free_bytes)}`;
+  const trash = space.trashed_volumes ? ` · ${integer(space.trashed_volumes)} in the trash` : "";
   fill(
     byId("stats"),
     part("Servers up", status.servers.up, status.servers.total),
     part("Groups in sync", status.groups_ok, status.groups),
     part("Gateways up", gateways_up, gateways),
-    stat("Volumes", "", integer(status.volumes), `· ${bytes(space.provisioned_bytes)}`),
+    stat("Volumes", "", integer(status.volumes), `· ${bytes(space.provisioned_bytes)}${trash}`),
     stat("Space used", usedShare(space) > 0.8 ? "filling" : "", bytes(space.used_bytes), size, bar(usedShare(space))),
     stat("Guests can write", "", bytes(available.bytes), `at ${available.code}`),
   );

@@ -198,7 +198,7 @@ fn attack(nemesis: &mut Nemesis, mode: client::Mode) -> Result<Undo> {
         // Its volume stays for as long as the round's faults, so that the steward has to deal with it.
         return undo(move |nemesis| {
             (nemesis.nodes)
-                .wait_with_admin(|admin| admin.delete_volume(&plan.volume, true).map(|_| None))
+                .wait_with_admin(|admin| admin.purge_volume(&plan.volume, true).map(|_| None))
         });
     }
     undo(|_| Ok(()))

@@ -70,7 +70,7 @@ pub(super) fn other_volume(sharer: &mut Sharer) -> Result<()> {
     }
     sharer.show(Credentials { grant, ..victims });
     write_unauthorized(sharer, "a grant for another volume")?;
-    admin.delete_volume(&name, true)?;
+    admin.purge_volume(&name, true)?;
     Ok(())
 }
 
