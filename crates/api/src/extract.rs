@@ -55,7 +55,7 @@ fn conform(value: &mut Value, may_be_list: bool) -> Result<()> {
     match value {
         Value::Object(fields) => {
             for (name, value) in fields {
-                conform(value, name == "hosts")?;
+                conform(value, name == "hosts" || name == "volumes")?;
             }
         }
         Value::Array(_) if !may_be_list => return Err(Error::malformed("a list is out of place")),

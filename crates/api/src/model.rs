@@ -372,6 +372,22 @@ pub struct NewSnapshot {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewSnapshotSet {
+    /// The name of each volume's snapshot.
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$")]
+    pub name: String,
+    #[schema(min_items = 1, max_items = 32)]
+    pub volumes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotSet {
+    /// In the order of the request's volumes.
+    pub snapshots: Vec<Snapshot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
     pub volume: String,
     pub name: String,

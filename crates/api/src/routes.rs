@@ -42,6 +42,7 @@ fn operations() -> OpenApiRouter<Arc<Queue>> {
         .routes(routes!(attachments::get_host))
         .routes(routes!(snapshots::list_snapshots))
         .routes(routes!(snapshots::create_snapshot))
+        .routes(routes!(snapshots::create_snapshot_set))
         .routes(routes!(snapshots::get_snapshot, snapshots::delete_snapshot))
         .routes(routes!(clones::clone_volume))
         .routes(routes!(clones::flatten_volume))

@@ -8,7 +8,7 @@ use stonework_control::{RefusalKind, SnapshotName, SnapshotState, SnapshotView};
 use crate::caller::{Caller, reply};
 use crate::error::{Error, Result, deleted};
 use crate::extract::{Body, Force, Paging, Path, Query};
-use crate::model::{NewSnapshot, Page, Snapshot};
+use crate::model::{NewSnapshot, NewSnapshotSet, Page, Snapshot, SnapshotSet};
 
 /// List a volume's snapshots
 #[utoipa::path(get, path = "/v1/volumes/{volume}/snapshots", params(Paging), responses(
@@ -46,17 +46,64 @@ pub(crate) async fn create_snapshot(
         outcome => outcome.map(|_| StatusCode::CREATED)?,
     };
 
-    let judge = |reply| match kept(reply).find(|it| it.name == name) {
-        Some(it) if it.state == SnapshotState::Ready => Ok((status, Json(it.into()))),
+    Ok((
+        status,
+        Json(
+            await_taken(&caller, volume, |it| it.name == name)
+                .await?
+                .into(),
+        ),
+    ))
+}
+
+async fn await_taken(
+    caller: &Caller,
+    volume: String,
+    is_meant: impl Fn(&SnapshotView) -> bool,
+) -> Result<SnapshotView> {
+    let judge = |reply| match kept(reply).find(&is_meant) {
+        Some(it) if it.state == SnapshotState::Ready => Ok(it),
         Some(_) => Err(Error::unconfirmed(
             "the snapshot is not taken yet: the volume's host or its servers do not answer",
         )),
         None => Err(Error::new(
             RefusalKind::Overtaken,
-            "a later request has deleted the snapshot",
+            "a later request has deleted the snapshot, or it has been called off",
         )),
     };
     (caller.ask_until(AdminRequest::ListSnapshots { volume }, judge)).await
+}
+
+/// Take snapshots of several volumes at one point in the order of their writes
+///
+/// Their guests pause meanwhile. Either all are taken, or none.
+#[utoipa::path(post, path = "/v1/snapshot-sets", request_body = NewSnapshotSet, responses(
+    (status = CREATED, body = SnapshotSet, description = "The new snapshots, which are ready"),
+    (status = OK, body = SnapshotSet, description = "The volumes have these snapshots already, as one set"),
+))]
+pub(crate) async fn create_snapshot_set(
+    caller: Caller,
+    Body(NewSnapshotSet { name, volumes }): Body<NewSnapshotSet>,
+) -> Result<(StatusCode, Json<SnapshotSet>)> {
+    let names = volumes.iter().map(|volume| SnapshotName {
+        volume: volume.clone(),
+        snapshot: name.clone(),
+    });
+    let request = AdminRequest::CreateSnapshotSet(names.collect());
+    let status = match caller.ask_until(request, Ok).await {
+        Err(error) if error.is_done_already() => StatusCode::OK,
+        outcome => outcome.map(|_| StatusCode::CREATED)?,
+    };
+
+    let (mut set, mut snapshots) = (None, Vec::new());
+    for volume in volumes {
+        let is_meant =
+            |it: &SnapshotView| it.name == name && it.set.is_some() && it.set == set.or(it.set);
+        let taken = await_taken(&caller, volume, is_meant).await?;
+        set = taken.set;
+        snapshots.push(taken.into());
+    }
+    Ok((status, Json(SnapshotSet { snapshots })))
 }
 
 /// Show a snapshot

@@ -38,6 +38,10 @@ pub struct Overview {
     #[borsh(skip)]
     #[serde(skip)]
     pub volumes_with_losses: u64,
+    /// How many volumes wait for a set of snapshots to be taken, which is also only for the metrics.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub held_volumes: u64,
     /// The room of the manager's database, which is also only for the metrics.
     #[borsh(skip)]
     #[serde(skip)]

@@ -156,6 +156,9 @@ pub struct SnapshotView {
     pub taken_at_seconds: u64,
     /// Who may read it.
     pub attachments: Vec<AttachmentView>,
+    /// The same for the snapshots of several volumes that were taken at one point.
+    #[serde(default)]
+    pub set: Option<PinId>,
     /// Where its contents come from.
     #[serde(skip)]
     pub origin: SnapshotOrigin,

@@ -41,6 +41,7 @@ mod rows;
 mod settings;
 mod simulated;
 mod small_disks;
+mod snapshot_sets;
 mod space;
 mod spreading;
 mod status;

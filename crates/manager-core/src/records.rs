@@ -824,6 +824,11 @@ impl Parts<'_> {
             && (ticket.attachment)
                 .is_some_and(|it| self.registry.attachments[&it].access.may_write());
         match ticket.petition {
+            Petition::Share | Petition::Open { .. }
+                if ticket.attachment.is_some() && self.registry.is_held_still(id) =>
+            {
+                Outcome::Wait
+            }
             Petition::Share if !is_held() && !self.placer().can_be_closed(&volume) => {
                 next::share_with_readers(&volume, || self.placer().idle_plan(&volume)).into()
             }
@@ -914,14 +919,17 @@ impl Parts<'_> {
     }
 
     fn commit(&mut self, volume: &Volume, ticket: &Ticket, commit: &Commit) -> Option<Volume> {
+        let mut present = self.registry.credentials(volume.id);
+        if self.registry.is_held_still(volume.id) {
+            present.demands.mode = Mode::Sole;
+        }
         let plan = || match commit.afterwards {
             Afterwards::Release => self.placer().idle_plan(volume),
-            Afterwards::Share(_) if self.registry.mode(volume.id) != Mode::Shared => {
+            Afterwards::Share(_) if present.demands.mode != Mode::Shared => {
                 self.placer().idle_plan(volume)
             }
             _ => self.placer().successor(volume),
         };
-        let present = self.registry.credentials(volume.id);
         let mut next = next::commit(&present, &ticket.key, commit, &ticket.votes, plan)?;
         self.registry.name_snapshots(&mut next);
         self.registry.note_commit(volume.id, commit);

@@ -346,13 +346,8 @@ impl TenantRights<'_> {
                 let growth_bytes = size_bytes.saturating_sub(volume.size_bytes);
                 self.check_quota(growth_bytes.saturating_mul(tenancy::copies(volume)), 0)
             }
-            CreateSnapshot(name) => {
-                let volume = self.find_own(&name.volume)?;
-                match registry.snapshot_named(volume.record.id, &name.snapshot) {
-                    Some(_) => Ok(()),
-                    None => self.check_quota(volume.size_bytes, 0),
-                }
-            }
+            CreateSnapshot(name) => self.admit_snapshots(std::slice::from_ref(name)),
+            CreateSnapshotSet(names) => self.admit_snapshots(names),
 
             Trash(TrashRequest::List {
                 tenant: wanted,
@@ -469,6 +464,22 @@ impl TenantRights<'_> {
         };
         *limits = self.registry.volumes[id].limits;
         Ok(())
+    }
+
+    /// The handler refuses a name that is taken.
+    fn admit_snapshots(&self, names: &[SnapshotName]) -> Result<(), Refusal> {
+        let mut added_bytes = 0u64;
+        for name in names {
+            let volume = self.find_own(&name.volume)?;
+            if (self
+                .registry
+                .snapshot_named(volume.record.id, &name.snapshot))
+            .is_none()
+            {
+                added_bytes = added_bytes.saturating_add(volume.size_bytes);
+            }
+        }
+        self.check_quota(added_bytes, 0)
     }
 
     fn check_quota(&self, added_bytes: u64, added_volumes: u64) -> Result<(), Refusal> {

@@ -6,7 +6,9 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
-use stonework_control::{Cause, Error, Size, SnapshotName, SnapshotState, SnapshotView};
+use stonework_control::{
+    Cause, Error, ManagerClient, Size, SnapshotName, SnapshotState, SnapshotView,
+};
 
 use crate::admin::Admin;
 use crate::clones;
@@ -26,9 +28,10 @@ pub struct Arguments {
 enum Command {
     /// Take a snapshot, which has every write that is acknowledged by now. The guest carries on
     Create {
-        /// The volume, and the snapshot's name, made of letters, digits, '-', '_' and '.'
-        #[arg(value_name = "VOL@SNAP")]
-        name: SnapshotName,
+        /// The volume, and the snapshot's name, made of letters, digits, '-', '_' and '.'.
+        /// Several are taken at one point in the order of their volumes' writes, for which the guests pause
+        #[arg(value_name = "VOL@SNAP", required = true)]
+        names: Vec<SnapshotName>,
         /// How long to wait until it is taken; 0 does not wait
         #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
@@ -61,23 +64,17 @@ enum Command {
 
 pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
-    let volume = match &mut command {
-        Command::Create { name, .. } | Command::Rm { name, .. } => &mut name.volume,
-        Command::Rollback(arguments) => &mut arguments.name.volume,
-        Command::Ls { volume } => volume,
+    let volumes = match &mut command {
+        Command::Create { names, .. } => Vec::from_iter(names.iter_mut().map(|it| &mut it.volume)),
+        Command::Rm { name, .. } => vec![&mut name.volume],
+        Command::Rollback(arguments) => vec![&mut arguments.name.volume],
+        Command::Ls { volume } => vec![volume],
     };
-    crate::subject::keep_to(&mut manager, volume)?;
+    for volume in volumes {
+        crate::subject::keep_to(&mut manager, volume)?;
+    }
     match command {
-        Command::Create { name, wait } => {
-            let mut snapshot = after_flattening(wait, || manager.create_snapshot(&name))?;
-            await_confirmation(wait, || {
-                manager.check_snapshot(&snapshot).map(|it| snapshot = it)
-            })?;
-            admin.print(&snapshot, |snapshot| match snapshot.state {
-                SnapshotState::Ready => say!("took {name}"),
-                _ => say!("asked for {name}"),
-            })
-        }
+        Command::Create { names, wait } => create(&admin, &mut manager, &names, wait),
         Command::Ls { volume } => admin.print(&manager.list_snapshots(&volume)?, |snapshots| {
             table(
                 ["NAME", "SIZE", "TAKEN", "STATE", "ATTACHED TO"],
@@ -97,6 +94,30 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             let deleted = json!({ "volume": name.volume, "name": name.snapshot, "deleted": true });
             admin.print(&deleted, |_| say!("deleted {name}"))
         }
+    }
+}
+
+fn create(
+    admin: &Admin,
+    manager: &mut ManagerClient,
+    names: &[SnapshotName],
+    wait: u64,
+) -> Result<()> {
+    let mut snapshots = after_flattening(wait, || match names {
+        [name] => manager.create_snapshot(name).map(|it| vec![it]),
+        names => manager.create_snapshot_set(names),
+    })?;
+    await_confirmation(wait, || {
+        let check = |it: &mut SnapshotView| manager.check_snapshot(it).map(|taken| *it = taken);
+        snapshots.iter_mut().try_for_each(check)
+    })?;
+    let tell = |snapshot: &SnapshotView| match snapshot.state {
+        SnapshotState::Ready => say!("took {}", snapshot.full_name()),
+        _ => say!("asked for {}", snapshot.full_name()),
+    };
+    match &snapshots[..] {
+        [only] => admin.print(only, tell),
+        _ => admin.print(&snapshots, |all| all.iter().for_each(tell)),
     }
 }
 

@@ -42,7 +42,7 @@ pub fn keep_to(manager: &mut ManagerClient, name: &mut String) -> Result<Option<
              servers that are down"
         ));
     }
-    manager.keep_to(&volume);
+    manager.keep_also_to(&volume);
     Ok(Some(volume))
 }
 

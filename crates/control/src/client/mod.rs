@@ -11,6 +11,7 @@ mod membership;
 mod nodes;
 mod volumes;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -128,7 +129,7 @@ pub struct ManagerClient {
     /// The idempotency key of the last change that it has sent.
     last_change: u128,
     /// See [`Self::keep_to`].
-    subject: Option<(String, stonework_map::VolumeId)>,
+    subjects: BTreeMap<stonework_map::VolumeId, String>,
     /// What its last watch has returned, and the digest of the manager's own part of that.
     watched: (Attachments, u64),
     greeting: Greeting,
@@ -145,7 +146,7 @@ impl Clone for ManagerClient {
             manager: self.manager.clone(),
             link: None,
             watched: Default::default(),
-            subject: self.subject.clone(),
+            subjects: self.subjects.clone(),
             greeting: self.greeting.clone(),
             heard_switch: None,
             ..*self
@@ -165,7 +166,7 @@ impl ManagerClient {
             watched: Default::default(),
             preferred: 0,
             last_change: 0,
-            subject: None,
+            subjects: BTreeMap::new(),
             greeting: Greeting::new(None),
             format: message::VERSION,
             heard_switch: None,
@@ -394,7 +395,7 @@ impl ManagerClient {
         self.last_change = rand::random();
         let (key, seen_changes) = (self.last_change, self.count_changes()?);
         // The stamp guards against a renaming after this look.
-        if let Some((name, _)) = self.subject.clone() {
+        for name in self.subjects.clone().into_values() {
             self.show_volume(&name)?;
         }
         Ok(Stamp { key, seen_changes })

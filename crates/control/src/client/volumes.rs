@@ -93,7 +93,7 @@ impl ManagerClient {
     pub fn show_volume(&mut self, name: &str) -> Result<VolumeView, Error> {
         let request = AdminRequest::ShowVolume { name: name.into() };
         let volume = reply!(self.admin(request), Volume)?;
-        if (self.subject.as_ref()).is_some_and(|(own, id)| own == name && *id != volume.id) {
+        if (self.subjects.iter()).any(|(id, own)| own == name && *id != volume.id) {
             let message = format!("another volume has been named {name} meanwhile");
             let refusal = Refusal::new(RefusalKind::Overtaken, message);
             return Err(refusal.hint("see `stonework volume list`").into());
@@ -164,7 +164,13 @@ impl ManagerClient {
     /// Refuses all further changes, and looks at this name, once the name no longer means this volume. A command
     /// of several steps could otherwise go on with another volume that has got the name.
     pub fn keep_to(&mut self, volume: &VolumeView) {
-        self.subject = Some((volume.name.clone(), volume.id));
+        self.subjects.clear();
+        self.keep_also_to(volume);
+    }
+
+    /// The same, beside the volumes that it keeps to already.
+    pub fn keep_also_to(&mut self, volume: &VolumeView) {
+        self.subjects.insert(volume.id, volume.name.clone());
     }
 
     /// Gives a volume another name. Its attachments and their URIs stay. Until [`Self::check_name`]
@@ -368,6 +374,18 @@ impl ManagerClient {
             .ok_or_else(lost_snapshot)
     }
 
+    /// Asks for one snapshot of each of several volumes. None of them will have a write that began after one which
+    /// another lacks was acknowledged. They are taken once [`Self::check_snapshot`] succeeds for all.
+    pub fn create_snapshot_set(
+        &mut self,
+        names: &[SnapshotName],
+    ) -> Result<Vec<SnapshotView>, Error> {
+        reply!(
+            self.admin(AdminRequest::CreateSnapshotSet(names.into())),
+            Snapshots
+        )
+    }
+
     /// Succeeds if the snapshot is taken for good. The refusal is [`RefusalKind::Unconfirmed`] until then.
     pub fn check_snapshot(&mut self, snapshot: &SnapshotView) -> Result<SnapshotView, Error> {
         let all = self.list_snapshots(&snapshot.volume)?;
@@ -425,6 +443,6 @@ impl ManagerClient {
 }
 
 fn lost_snapshot() -> Error {
-    let message = "another command has deleted the snapshot, the disks have filled, or the manager has lost track of it";
+    let message = "another command has deleted the snapshot, the disks have filled, another of its set could not be taken, or the manager has lost track of it";
     (Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework snap ls`")).into()
 }

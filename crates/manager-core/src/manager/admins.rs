@@ -1,7 +1,9 @@
 //! Hands each admin's request to the part that has its rule, at most once.
 
 use stonework_control::message::{AdminRequest, Reply, Response, Stamp};
-use stonework_control::{Placement, Purpose, SnapshotName, TokenSecret, TrashRequest};
+use stonework_control::{
+    Placement, Purpose, Refusal, RefusalKind, SnapshotName, TokenSecret, TrashRequest,
+};
 use stonework_map::{Access, PublicKey};
 
 use super::Manager;
@@ -60,6 +62,7 @@ impl Manager {
                     .map(Reply::Number)
                     .ok_or_else(confirmation::unknown_outcome),
                 Subject::Snapshots(volume) => self.list_snapshots(&volume),
+                Subject::SnapshotSet(names) => self.show_set(&names),
                 Subject::Server(name) => self.show_server(&name),
                 Subject::Nothing => Ok(Reply::Done),
             };
@@ -223,6 +226,15 @@ impl Manager {
                 self.upkeep.review_now(volume);
                 return self.list_snapshots(&name.volume);
             }
+            CreateSnapshotSet(names) => {
+                snapshots::create_set(
+                    registry,
+                    (liveness, quotas),
+                    &names,
+                    self.wall_clock.as_secs(),
+                )?;
+                return self.show_set(&names);
+            }
             DeleteSnapshot { name, force } => {
                 snapshots::delete(registry, &name, force)?;
                 return self.list_snapshots(&name.volume);
@@ -362,6 +374,20 @@ impl Manager {
         let volume = self.registry.find_volume(volume)?;
         self.registry.check_relearned(volume)?;
         Ok(Reply::Snapshots(self.views().snapshots(volume)))
+    }
+
+    fn show_set(&self, names: &[SnapshotName]) -> Response {
+        let members = snapshots::find_set(&self.registry, names).ok_or_else(|| {
+            let message =
+                "the set could not be taken whole, or one of its snapshots has been deleted since";
+            Refusal::new(RefusalKind::Overtaken, message)
+                .hint("see `stonework status`, and ask anew")
+        })?;
+        let view =
+            |(volume, pin)| (self.views().snapshots(volume).into_iter()).find(|it| it.id == pin);
+        Ok(Reply::Snapshots(
+            members.into_iter().filter_map(view).collect(),
+        ))
     }
 
     fn show_server(&self, name: &str) -> Response {

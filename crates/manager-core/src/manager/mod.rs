@@ -15,6 +15,7 @@
 //! | [`VoteChecks`] | the commits whose signatures are being checked | no |
 //! | [`Quotas`] | how the servers' space is promised | no |
 //! | [`Upkeep`] | when a log is retired, and when the steward closes one | no |
+//! | [`SnapshotSets`] | how long the volumes of a set of snapshots have been held | no |
 //! | [`Planner`] | where shards go, and when a member is replaced | no |
 //! | [`Recovery`] | relearning what an old copy of the state lacks | no |
 //! | [`Probation`] | the admins that wait for the servers' first reports | no |
@@ -60,6 +61,7 @@ use crate::requests::{keys, maintenance};
 use crate::rights::Rights;
 use crate::rows::Change;
 use crate::settings::Settings;
+use crate::snapshot_sets::SnapshotSets;
 use crate::status::{HealthReport, Loads, Suspects, Views};
 use crate::steward::{StewardCommand, StewardReport};
 use crate::upkeep::Upkeep;
@@ -128,6 +130,7 @@ pub struct Manager {
     vote_checks: VoteChecks,
     quotas: Quotas,
     upkeep: Upkeep,
+    snapshot_sets: SnapshotSets,
     planner: Planner,
     recovery: Recovery,
     probation: Probation,
@@ -168,6 +171,7 @@ impl Manager {
             vote_checks: VoteChecks::default(),
             quotas: Quotas::new(&registry),
             upkeep: Upkeep::new(&settings),
+            snapshot_sets: SnapshotSets::default(),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
             probation: Probation::new(&registry),
@@ -497,6 +501,13 @@ impl Manager {
     fn make_records(&mut self) {
         // A petition may call for a review, and a review for a record.
         for _ in 0..2 {
+            if (self.snapshot_sets).review(
+                &mut self.registry,
+                &mut self.upkeep,
+                self.liveness.now(),
+            ) {
+                self.records.unpark();
+            }
             self.quotas.review(&mut self.registry, &self.liveness);
             if !self.registry.overrides.is_passive {
                 self.review_upkeep();

@@ -30,6 +30,7 @@ mod nodes;
 mod relearning;
 pub(crate) mod repairs;
 mod servers;
+mod snapshot_sets;
 mod snapshots;
 mod state;
 mod tenancy;
@@ -122,6 +123,8 @@ pub struct Registry {
     /// The volumes whose garbage is to be cleaned away. A new manager finds that out for itself.
     wanted_cleanings: BTreeSet<VolumeId>,
     loan_demands: BTreeMap<VolumeId, stonework_map::LoanDemand>,
+    /// The members of each [set of snapshots](crate::snapshot_sets) that is being taken.
+    open_sets: BTreeMap<PinId, Vec<(VolumeId, PinId)>>,
     /// The revisions that the readers of snapshots must have before a server is removed.
     awaited_revisions: BTreeMap<VolumeId, u64>,
     /// How many volumes inherit from each pin, if any do.
@@ -200,6 +203,7 @@ impl Registry {
             wanted_cleanings: BTreeSet::new(),
             loan_demands: BTreeMap::new(),
             entropy: [0; 32],
+            open_sets: BTreeMap::new(),
             awaited_revisions: BTreeMap::new(),
             heir_counts: BTreeMap::new(),
             tenants_heirs: BTreeMap::new(),
@@ -219,6 +223,7 @@ impl Registry {
         for id in Vec::from_iter(registry.state.attachments.keys().copied()) {
             registry.index_attachment(id);
         }
+        registry.index_open_sets();
         registry
     }
 

@@ -82,7 +82,12 @@ impl Registry {
         found.map(|(id, _)| id)
     }
 
-    pub(crate) fn want_snapshot(&mut self, volume: VolumeId, name: String, asked_at_seconds: u64) {
+    pub(crate) fn want_snapshot(
+        &mut self,
+        volume: VolumeId,
+        name: String,
+        asked_at_seconds: u64,
+    ) -> PinId {
         let id = PinId(super::next(&mut self.state.meta.last_number));
         self.want(volume).wanted_snapshots.push(WantedSnapshot {
             id,
@@ -90,6 +95,7 @@ impl Registry {
             asked_at_seconds,
         });
         self.tell_attached(volume);
+        id
     }
 
     /// Ends the snapshot's attachments too. A pending one stays wanted, since a proposal may have it.
@@ -106,13 +112,17 @@ impl Registry {
         }
     }
 
-    /// Drops the origins of the snapshots that the volume's new record lacks.
-    pub(super) fn prune_origins(&mut self, record: &Volume) {
-        let noted = (self.origins).range((record.id, PinId(0))..=(record.id, PinId(u64::MAX)));
-        let gone = noted.filter(|((_, id), _)| record.snapshot(*id).is_none());
-        for key in Vec::from_iter(gone.map(|(&key, _)| key)) {
-            self.state.origins.remove(&key);
-        }
+    /// Drops what is noted of the snapshots that the volume's new entry lacks.
+    pub(super) fn prune_notes(&mut self, id: VolumeId) {
+        let (entry, all) = (
+            &self.state.volumes[&id],
+            (id, PinId(0))..=(id, PinId(u64::MAX)),
+        );
+        let is_taken = |&(_, pin): &(VolumeId, PinId)| entry.record.snapshot(pin).is_some();
+        self.state.origins.retain_in(all.clone(), is_taken);
+        (self.state.snapshot_sets).retain_in(all, |it| {
+            is_taken(it) || entry.demanded_pins().any(|pin| pin == it.1)
+        });
     }
 
     /// Refuses a volume that an import is writing, or has left half written.

@@ -11,7 +11,7 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_control::{
@@ -580,6 +580,14 @@ impl<K: Ord + Clone + BorshSerialize + BorshDeserialize, V: BorshSerialize + Bor
         self.entries.remove(key)
     }
 
+    /// Removes those of the entries in the range that are not to be kept.
+    pub(super) fn retain_in(&mut self, range: RangeInclusive<K>, is_kept: impl Fn(&K) -> bool) {
+        let keys = self.entries.range(range).map(|(key, _)| key);
+        for key in Vec::from_iter(keys.filter(|it| !is_kept(it)).cloned()) {
+            self.remove(&key);
+        }
+    }
+
     /// The entry, which must exist.
     pub(super) fn edit(&mut self, key: &K) -> &mut V {
         self.dirty.insert(key.clone());
@@ -646,6 +654,8 @@ pub struct State {
     pub(crate) unlogged_acts: Table<u64, UnloggedAct>,
     /// What imports and exports have noted of snapshots. Earlier releases leave these rows alone.
     pub(crate) origins: Table<(VolumeId, PinId), stonework_control::SnapshotOrigin>,
+    /// The [set](crate::snapshot_sets) of each snapshot that has one, which is named by its first.
+    pub(crate) snapshot_sets: Table<(VolumeId, PinId), PinId>,
     /// The groups whose records [may be old](super::frozen).
     pub(crate) frozen_groups: Table<GroupId, Freeze>,
     /// The servers that have come with blank disks while any group was frozen.
@@ -717,6 +727,7 @@ impl State {
             shown_findings: Table::load(b'f', rows)?,
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
             origins: Table::load(b'O', rows)?,
+            snapshot_sets: Table::load(b'S', rows)?,
             frozen_groups: Table::load(b'F', rows)?,
             blank_arrivals: Table::load(b'B', rows)?,
         })
@@ -742,6 +753,7 @@ impl State {
         self.shown_findings.take_changes(&mut changes);
         self.unlogged_acts.take_changes(&mut changes);
         self.origins.take_changes(&mut changes);
+        self.snapshot_sets.take_changes(&mut changes);
         self.frozen_groups.take_changes(&mut changes);
         self.blank_arrivals.take_changes(&mut changes);
 

@@ -360,7 +360,7 @@ impl Registry {
                 .flat_map(|it| sources(self.state.group(it))),
         );
         self.state.volumes.insert(id, entry);
-        self.prune_origins(&record);
+        self.prune_notes(id);
         self.index_volume(id);
         self.events.extend(
             servers

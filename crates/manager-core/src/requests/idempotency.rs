@@ -10,7 +10,7 @@
 //! made, and is refused if a later one has a [`Target`] in common with it.
 
 use stonework_control::message::{AdminRequest, Stamp};
-use stonework_control::{Refusal, RefusalKind, TrashRequest};
+use stonework_control::{Refusal, RefusalKind, SnapshotName, TrashRequest};
 
 use super::attachments;
 use crate::names;
@@ -21,6 +21,7 @@ pub(crate) enum Subject {
     Volume(String),
     DeletedVolume(String),
     Snapshots(String),
+    SnapshotSet(Vec<SnapshotName>),
     Server(String),
     Nothing,
 }
@@ -53,6 +54,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         AdminRequest::CreateSnapshot(name) | AdminRequest::DeleteSnapshot { name, .. } => {
             Subject::Snapshots(name.volume.clone())
         }
+        AdminRequest::CreateSnapshotSet(names) => Subject::SnapshotSet(names.clone()),
         AdminRequest::RemoveServer { .. }
         | AdminRequest::MoveServers { .. }
         | AdminRequest::StateSize { .. }
@@ -140,6 +142,9 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         CreateSnapshot(name) | DeleteSnapshot { name, .. } => {
             vec![Target::Volume(name.to_string())]
         }
+        CreateSnapshotSet(names) => {
+            Vec::from_iter(names.iter().map(|it| Target::Volume(it.to_string())))
+        }
         Tenancy(SetTenant { name, .. } | RemoveTenant { name }) => {
             vec![Target::Tenancy(format!("tenant {name}"))]
         }
@@ -211,6 +216,12 @@ pub(crate) fn check_not_overtaken(
 
 /// What the request's names mean now: the id of its volume, and after that the id of the attachment or snapshot that it makes.
 pub(crate) fn ids(registry: &Registry, request: &AdminRequest) -> Vec<u64> {
+    if let AdminRequest::CreateSnapshotSet(names) = request {
+        let members = super::snapshots::find_set(registry, names)
+            .into_iter()
+            .flatten();
+        return members.map(|(_, pin)| pin.0).collect();
+    }
     let volume = match subject(request) {
         Some(Subject::Volume(name) | Subject::DeletedVolume(name) | Subject::Snapshots(name)) => {
             registry.find_volume(names::volume_of(&name)).ok()

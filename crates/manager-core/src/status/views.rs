@@ -134,6 +134,7 @@ impl Views<'_> {
                 size_bytes: pin.map_or(entry.size_bytes, |it| it.size_bytes),
                 taken_at_seconds,
                 attachments: attached.map(|(id, it)| self.attachment(id, it)).collect(),
+                set: self.registry.snapshot_sets.get(&(volume, id)).copied(),
                 origin: (self.registry.origins.get(&(volume, id)).copied()).unwrap_or_default(),
             }
         };

@@ -60,6 +60,7 @@ mod rights;
 mod slow_clocks;
 mod slow_disks;
 mod small_disks;
+mod snapshot_sets;
 mod snapshots;
 mod space;
 mod spreading;

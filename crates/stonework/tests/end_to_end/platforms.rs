@@ -1,9 +1,12 @@
 //! What a platform does to a cluster with no admin at hand, and what it is told when that fails.
 
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
 use serde_json::{Value, json};
 
 use crate::api::{FLAGS, clone, create, open, snapshot};
-use crate::harness::{Answer, MIB, Region, Run, TestCluster};
+use crate::harness::{Answer, MIB, Region, Run, TestCluster, eventually};
 use crate::images::shell;
 
 #[test]
@@ -78,4 +81,70 @@ fn a_pipe_that_ends_before_its_file_system_makes_no_volume() {
     let line = format!("truncate -s 16M fs; /sbin/mkfs.ext4 -q fs; head -c 9M fs | {import}");
     shell(&cluster, &line).fails_with("file system needs 16777216");
     shell(&cluster, &format!("cat fs | {import}")).succeeds();
+}
+
+/// A guest writes each number to its three volumes in turn, so no snapshot may be ahead of an earlier volume's.
+#[test]
+fn a_set_of_snapshots_has_a_prefix_of_a_guests_writes_through_faults() {
+    let cluster = TestCluster::up(FLAGS);
+    let api = cluster.tenant("t", "--quota 1G");
+    let volumes = ["t:a", "t:b", "t:shared"];
+    volumes
+        .iter()
+        .for_each(|it| _ = create(&api, it, 1).is(201));
+    cluster
+        .command("volume attach t:shared --mode shared")
+        .succeeds();
+    let mut disks = [
+        open(&cluster, &api, "t:a"),
+        open(&cluster, &api, "t:b"),
+        cluster.open_volume("t:shared"),
+    ];
+    let (acknowledged, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+
+    let take = |name: &str| {
+        let before = acknowledged.load(SeqCst);
+        eventually("the guest goes on", || {
+            acknowledged.load(SeqCst) > before + 20
+        });
+        let before = acknowledged.load(SeqCst);
+        for status in [201, 200] {
+            api.send(
+                "POST /snapshot-sets",
+                json!({ "name": name, "volumes": volumes }),
+            )
+            .is(status);
+        }
+        let [a, b, c] = volumes.map(|volume| {
+            let block = open(&cluster, &api, &format!("{volume}@{name}"))
+                .read(0, 4096)
+                .unwrap();
+            u64::from_le_bytes(*block.first_chunk().unwrap())
+        });
+        assert!(
+            before <= c && c <= b && b <= a && a <= c + 1,
+            "{before}: {a} {b} {c}"
+        );
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in (1u64..).take_while(|_| !is_over.load(SeqCst)) {
+                let block = number.to_le_bytes().repeat(512);
+                disks.iter_mut().for_each(|it| it.write(0, &block).unwrap());
+                acknowledged.store(number, SeqCst);
+            }
+        });
+        let taker = scope.spawn(|| {
+            ["1", "2", "3"].into_iter().for_each(take);
+            cluster.kill("manager").unwrap();
+            cluster.start(&["manager"]).unwrap();
+            cluster.wait_ok();
+            take("new-manager");
+            cluster.kill("server-2").unwrap();
+            take("dead-server");
+        });
+        let outcome = taker.join();
+        is_over.store(true, SeqCst);
+        outcome.unwrap();
+    });
 }

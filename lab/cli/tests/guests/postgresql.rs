@@ -17,15 +17,29 @@ fn ids(text: &str) -> BTreeSet<u64> {
 
 #[test]
 fn postgresql_recovers_every_committed_transaction_from_snapshots_under_load() {
+    recover_from_snapshots(false);
+}
+
+#[test]
+fn postgresql_recovers_from_sets_of_snapshots_with_its_log_on_another_volume() {
+    recover_from_snapshots(true);
+}
+
+fn recover_from_snapshots(has_wal_volume: bool) {
     if lacks_root() {
         return;
     }
     let site = Site::empty(Code::default(), 1);
     site.run("stonework volume create db --size 1G");
+    let of_wal = |text: String| if has_wal_volume { text } else { String::new() };
+    site.run(&of_wal("stonework volume create wal --size 1G".into()));
     site.lie("server-0", "honest");
     site.wait_ok();
 
-    let mut load = site.shell(r#"exec "$SCRIPTS/postgresql" db load"#);
+    let mut load = site.shell(&format!(
+        r#"WAL={} exec "$SCRIPTS/postgresql" db load"#,
+        of_wal("wal".into())
+    ));
     let mut load = (load.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
     let mut answers = BufReader::new(load.stdout.take().unwrap()).lines();
     let mut ask = |question: &str| {
@@ -51,7 +65,8 @@ fn postgresql_recovers_every_committed_transaction_from_snapshots_under_load() {
             committed = ask("committed");
             committed.len() >= goal
         });
-        site.run(&format!("stonework snap create db@{name}"));
+        let wal = of_wal(format!("wal@{name}"));
+        site.run(&format!("stonework snap create db@{name} {wal}"));
         snapshots.push((name, committed, ask("next")));
     }
     assert!(load.wait().unwrap().success());
@@ -59,7 +74,11 @@ fn postgresql_recovers_every_committed_transaction_from_snapshots_under_load() {
 
     let check = |(name, committed, next): (&str, BTreeSet<u64>, BTreeSet<u64>)| {
         site.run(&format!("stonework volume clone db@{name} {name}"));
-        let found = ids(&site.run(&format!(r#""$SCRIPTS/postgresql" {name} recover"#)));
+        let wal = of_wal(format!("{name}-wal"));
+        site.run(&of_wal(format!("stonework volume clone wal@{name} {wal}")));
+        let found = ids(&site.run(&format!(
+            r#"WAL={wal} "$SCRIPTS/postgresql" {name} recover"#
+        )));
         println!(
             "{name}: {} committed, {} found",
             committed.len(),

@@ -1,0 +1,75 @@
+//! Snapshots of several volumes at one point in the order of their writes.
+//!
+//! **Problem.** A database writes a page to one volume only after its log's record is acknowledged on another.
+//! Snapshots that are taken one after the other can have the page without the record. The volumes may be on different
+//! hosts, or be shared, so no host could pause them all.
+//!
+//! **Rule.** Every volume of a *set* is fenced, and the steward's close makes its pin. No host gets a new log of any
+//! of them until all are pinned. A write that one snapshot lacks is then acknowledged only after every pin is made, so
+//! no write that waited for it is in another.
+//!
+//! A set is taken whole or not at all. One volume that cannot be closed must not hold the others for ever.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use stonework_map::{PinId, VolumeId};
+
+use crate::registry::Registry;
+use crate::upkeep::Upkeep;
+
+/// Half of the time after which a Linux guest gives a request up.
+const MAX_PAUSE: Duration = Duration::from_secs(15);
+
+/// When this manager first saw each open set.
+#[derive(Default)]
+pub(crate) struct SnapshotSets(BTreeMap<PinId, Instant>);
+
+impl SnapshotSets {
+    /// Returns whether a set has ended, so that its volumes may be opened.
+    pub(crate) fn review(
+        &mut self,
+        registry: &mut Registry,
+        upkeep: &mut Upkeep,
+        now: Instant,
+    ) -> bool {
+        let mut has_ended = false;
+        for (set, members) in registry.open_sets().clone() {
+            let is_late = now >= *self.0.entry(set).or_insert(now) + MAX_PAUSE;
+            let (pending, others): (Vec<_>, Vec<_>) =
+                members.iter().partition(|&&it| registry.is_pending(it));
+            let is_broken = !others.iter().all(|&it| is_taken(registry, it));
+            if is_broken || is_late && !pending.is_empty() {
+                call_off(registry, &members);
+            } else if !pending.is_empty() {
+                let fenced = pending
+                    .iter()
+                    .filter(|it| registry.volume(it.0).log.is_fenced);
+                fenced.for_each(|it| upkeep.call_steward(it.0));
+                continue;
+            }
+            registry.close_set(set);
+            self.0.remove(&set);
+            has_ended = true;
+        }
+        has_ended
+    }
+}
+
+fn is_taken(registry: &Registry, (volume, pin): (VolumeId, PinId)) -> bool {
+    let entry = &registry.volumes[&volume];
+    entry.record.snapshot(pin).is_some() && !entry.deleted_snapshots.contains(&pin)
+}
+
+fn call_off(registry: &mut Registry, members: &[(VolumeId, PinId)]) {
+    for &member @ (id, pin) in members {
+        if registry.is_pending(member) || is_taken(registry, member) {
+            let volume = &registry.volumes[&id].name;
+            tracing::warn!(
+                volume,
+                "calling a snapshot off, since its set cannot be taken whole"
+            );
+            registry.want_snapshot_deleted(id, pin);
+        }
+    }
+}

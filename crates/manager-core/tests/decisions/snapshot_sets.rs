@@ -1,0 +1,123 @@
+//! Snapshots of several volumes at one point in the order of their writes.
+
+use stonework_control::RefusalKind;
+use stonework_control::message::{AdminRequest, Request};
+use stonework_map::BLOCK_BYTES;
+use stonework_volume as volume;
+
+use crate::clones::{check, clone, open};
+use crate::world::*;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+fn set_of(names: &[&str]) -> AdminRequest {
+    AdminRequest::CreateSnapshotSet(names.iter().map(|it| it.parse().unwrap()).collect())
+}
+
+/// `a` holds `v`, and `b` holds `w`, whose log has other servers. The first block of each is full of ones.
+fn world_with_two() -> (World, Vec<usize>) {
+    let mut world = World::with_volume(18);
+    world.create_on(B, "w", 4 * MIB);
+    world.write(B, "w", 0, BLOCK, 1).unwrap();
+    let own =
+        &(&world.log_of("w") - &world.log_of("v")) - &world.group_of("v").into_iter().collect();
+    assert!(own.len() >= 2);
+    (world, own.into_iter().collect())
+}
+
+fn write(byte: u8) -> volume::Request {
+    let (offset, data) = (0, vec![byte; BLOCK_BYTES].into());
+    volume::Request::Write { offset, data }
+}
+
+#[test]
+fn no_volume_of_a_set_is_written_until_all_are_pinned_even_across_a_restart() {
+    for is_shared in [false, true] {
+        let (mut world, only_ws) = world_with_two();
+        if is_shared {
+            world.detach("v");
+            world.share(A, "v");
+            world.write(A, "v", 0, BLOCK, 1).unwrap();
+        }
+        // The manager takes these servers for up.
+        only_ws
+            .iter()
+            .for_each(|&it| world.servers[it].is_deaf = true);
+        world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+        world.await_snapshots("v");
+        world.run(SECOND);
+        let later = world.request(A, "v", write(2));
+        world.run(SECOND);
+        world.restart_manager();
+        world.run(5 * SECOND);
+        assert!(
+            !later.is_finished(),
+            "a promise is broken: Wrong: v is written while w@s is pending"
+        );
+
+        only_ws
+            .iter()
+            .for_each(|&it| world.servers[it].is_deaf = false);
+        world.wait_for(later).unwrap();
+        world.write(B, "w", 0, BLOCK, 2).unwrap();
+        for name in ["v", "w"] {
+            let copy = format!("{name}-copy");
+            clone(&mut world, &format!("{name}@s"), &copy).unwrap();
+            open(&mut world, B, &copy);
+            check(&mut world, B, &copy, &[1]);
+        }
+    }
+}
+
+#[test]
+fn a_set_that_cannot_be_taken_whole_is_called_off_and_its_guests_go_on() {
+    let (mut world, only_ws) = world_with_two();
+    only_ws
+        .iter()
+        .for_each(|&it| world.servers[it].is_deaf = true);
+    world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+    world.run(SECOND);
+    world.write(A, "v", 0, BLOCK, 2).unwrap();
+    world.run(SECOND);
+    assert_eq!(world.snapshots("v"), []);
+    only_ws.iter().for_each(|&it| world.kill(it));
+    world.run(10 * SECOND);
+    assert_eq!(
+        world.admin(set_of(&["v@t", "w@t"])),
+        Err(RefusalKind::Unavailable)
+    );
+    only_ws.iter().for_each(|&it| world.start(it));
+
+    only_ws
+        .iter()
+        .for_each(|&it| world.servers[it].is_deaf = false);
+    world.write(B, "w", 0, BLOCK, 2).unwrap();
+    assert_eq!(world.snapshots("w"), []);
+}
+
+#[test]
+fn a_bad_set_takes_nothing_and_only_a_set_passes_for_done() {
+    let (mut world, _) = world_with_two();
+    world.snap("v@old");
+    world.snap("w@old");
+    world.admin(set_of(&["v@s", "w@s"])).unwrap();
+    world.await_snapshots("w");
+    for (names, kind, is_done) in [
+        (&["v@s", "w@s"][..], RefusalKind::Exists, true),
+        (&["v@old", "w@old"], RefusalKind::Exists, false),
+        (&["v@new", "w@s"], RefusalKind::Exists, false),
+        (&["v@new", "x@new"], RefusalKind::NotFound, false),
+        (&["v@new", "v@other"], RefusalKind::Invalid, false),
+        (&[], RefusalKind::Invalid, false),
+    ] {
+        let request = world.stamped(set_of(names));
+        let link = world.post("manager", request);
+        let refusal = world.response(link).unwrap_err();
+        assert_eq!(
+            (refusal.kind, refusal.is_done_already),
+            (kind, is_done),
+            "{names:?}"
+        );
+    }
+    assert_eq!(world.snapshots("v").len(), 2);
+}
