@@ -11,6 +11,7 @@ mod clones;
 mod cluster;
 mod error;
 mod extract;
+mod images;
 pub mod model;
 mod queue;
 mod routes;

@@ -150,6 +150,31 @@ pub struct Limits {
     /// Read and written together.
     #[schema(value_type = Option<u64>, minimum = 1)]
     pub bytes_per_second: Option<NonZeroU64>,
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_iops: Option<NonZeroU64>,
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_bytes_per_second: Option<NonZeroU64>,
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_iops: Option<NonZeroU64>,
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_bytes_per_second: Option<NonZeroU64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub burst: Option<Burst>,
+}
+
+/// A volume may go at `factor` times each of its rates for so many `seconds`. What it leaves unused of a rate
+/// earns that back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    #[schema(minimum = 2, maximum = 1000)]
+    pub factor: u32,
+    #[schema(minimum = 1, maximum = 86400)]
+    pub seconds: u32,
 }
 
 impl From<Limits> for map::Limits {
@@ -157,6 +182,13 @@ impl From<Limits> for map::Limits {
         Self {
             iops: limits.iops,
             bytes_per_second: limits.bytes_per_second,
+            read_iops: limits.read_iops,
+            read_bytes_per_second: limits.read_bytes_per_second,
+            write_iops: limits.write_iops,
+            write_bytes_per_second: limits.write_bytes_per_second,
+            burst: limits
+                .burst
+                .map(|Burst { factor, seconds }| map::Burst { factor, seconds }),
         }
     }
 }
@@ -166,6 +198,13 @@ impl From<map::Limits> for Limits {
         Self {
             iops: limits.iops,
             bytes_per_second: limits.bytes_per_second,
+            read_iops: limits.read_iops,
+            read_bytes_per_second: limits.read_bytes_per_second,
+            write_iops: limits.write_iops,
+            write_bytes_per_second: limits.write_bytes_per_second,
+            burst: limits
+                .burst
+                .map(|map::Burst { factor, seconds }| Burst { factor, seconds }),
         }
     }
 }
@@ -189,11 +228,13 @@ pub struct Volume {
     pub parent: Option<Parent>,
     pub usage: Usage,
     pub io_per_second: Io,
+    pub latency: Latency,
 }
 
 impl From<control::VolumeView> for Volume {
     fn from(view: control::VolumeView) -> Self {
         let io = view.io_per_second;
+        let [read_us, write_us, limit_wait_us] = io.mean_micros();
         Self {
             serial: view.id.0.to_string(),
             fence_holds: view.fence_holds,
@@ -210,6 +251,11 @@ impl From<control::VolumeView> for Volume {
                 flattened_bytes: it.flattened_bytes,
             }),
             usage: view.usage.into(),
+            latency: Latency {
+                read_us,
+                write_us,
+                limit_wait_us,
+            },
             io_per_second: Io {
                 reads: io.reads,
                 writes: io.writes,
@@ -295,6 +341,36 @@ pub struct Io {
     pub writes: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
+}
+
+/// The means of the last few seconds, by the hosts' word. Each is null if there was no such request.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Latency {
+    /// Without the wait for the volume's rate limits.
+    pub read_us: Option<u64>,
+    /// Without the wait for the volume's rate limits.
+    pub write_us: Option<u64>,
+    /// That wait.
+    pub limit_wait_us: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Image {
+    /// `VOLUME@SNAPSHOT`.
+    pub name: String,
+    pub size_bytes: u64,
+    /// Since 1970.
+    pub taken_at_seconds: u64,
+}
+
+impl From<control::ImageView> for Image {
+    fn from(view: control::ImageView) -> Self {
+        Self {
+            name: view.name,
+            size_bytes: view.size_bytes,
+            taken_at_seconds: view.taken_at_seconds,
+        }
+    }
 }
 
 /// A `standby` reads beside the exclusive writer, and takes the volume over at its first write.

@@ -56,7 +56,7 @@ pub(crate) async fn remove_tenant(caller: Caller, Path(name): Path<String>) -> R
 }
 
 /// The first answer says that the change is made, and the second that the servers have confirmed it.
-async fn end_right(caller: &Caller, request: TenancyRequest) -> Result<StatusCode> {
+pub(crate) async fn end_right(caller: &Caller, request: TenancyRequest) -> Result<StatusCode> {
     let ask = || caller.ask_until(request.clone().into(), Ok);
     deleted(match ask().await {
         Ok(_) => ask().await,

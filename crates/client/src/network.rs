@@ -138,12 +138,16 @@ pub struct Network {
     past_counters: Counters,
 }
 
+type TimedResult = (Result<Reply, Error>, Instant);
+
 /// What the tasks tell their network.
 #[derive(Default)]
 struct Outbox {
     results: VecDeque<Ended>,
-    /// The requests whose replies are throttled, each with its result once it has one.
-    withheld: FxHashMap<RequestId, Option<Result<Reply, Error>>>,
+    /// The requests whose replies are throttled, each with its result and the time of that, once it has one.
+    withheld: FxHashMap<RequestId, Option<TimedResult>>,
+    /// How long requests have waited for their rate limits, if at all.
+    limit_waits: FxHashMap<RequestId, Duration>,
     /// The attachments whose holders have ended or are given up, and why.
     ended: Vec<(Attachment, Error)>,
     /// Counts the requests that have succeeded.
@@ -162,14 +166,16 @@ impl Outbox {
             _ => {}
         }
         match self.withheld.get_mut(&id) {
-            Some(place) => *place = Some(result),
+            Some(place) => *place = Some((result, Instant::now())),
             None => self.results.push_back((id, result)),
         }
     }
 
     fn release(&mut self, id: RequestId) {
-        let result = self.withheld.remove(&id).flatten();
-        self.results.extend(result.map(|result| (id, result)));
+        if let Some((result, since)) = self.withheld.remove(&id).flatten() {
+            self.limit_waits.insert(id, since.elapsed());
+            self.results.push_back((id, result));
+        }
     }
 
     /// Takes requests that leave their limiter early. Those that have not started end with this error.
@@ -324,11 +330,13 @@ impl Network {
             } else if attachment.access() == Access::Shared && request.is_change() {
                 if self.delays_replies {
                     self.outbox.borrow_mut().withheld.insert(id, None);
-                    held.limiter.push((id, Throttled::Reply), request.clone());
+                    held.limiter
+                        .push((id, Throttled::Reply), request.clone(), now);
                 }
                 held.start(self.driver.context(), &self.outbox, (id, progress), request);
             } else {
-                held.limiter.push((id, Throttled::Start(progress)), request);
+                held.limiter
+                    .push((id, Throttled::Start(progress)), request, now);
             }
             self.advance(attachment.subject());
         }
@@ -357,7 +365,15 @@ impl Network {
 
     /// The next request that has ended.
     pub fn poll_result(&mut self) -> Option<Ended> {
-        self.outbox.borrow_mut().results.pop_front()
+        self.poll_timed_result().map(|(ended, _)| ended)
+    }
+
+    /// The same, with the time that the request has waited for its volume's rate limits.
+    pub fn poll_timed_result(&mut self) -> Option<(Ended, Duration)> {
+        let outbox = &mut *self.outbox.borrow_mut();
+        let ended = outbox.results.pop_front()?;
+        let wait = outbox.limit_waits.remove(&ended.0).unwrap_or_default();
+        Some((ended, wait))
     }
 
     /// When the next turn is due if the poll reports nothing. It may be in the past.
@@ -482,9 +498,14 @@ impl Network {
             return;
         };
 
-        while let Some(((id, throttled), request)) = held.limiter.poll(context.now()) {
+        while let Some(((id, throttled), request, wait)) = held.limiter.poll(context.now()) {
             match throttled {
-                Throttled::Start(it) => held.start(context, &self.outbox, (id, it), request),
+                Throttled::Start(it) => {
+                    if !wait.is_zero() {
+                        self.outbox.borrow_mut().limit_waits.insert(id, wait);
+                    }
+                    held.start(context, &self.outbox, (id, it), request)
+                }
                 Throttled::Reply => self.outbox.borrow_mut().release(id),
             }
         }

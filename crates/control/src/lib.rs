@@ -68,7 +68,7 @@ pub use status::{
 pub use stonework_base::{FORMATS, Formats, Histogram, Release};
 pub use stonework_map::AttachmentId;
 pub use tenancy::{
-    Allowance, ApiSecret, ApiTokenView, BearerRequest, Scope, SelectedHealth, Selection,
+    Allowance, ApiSecret, ApiTokenView, BearerRequest, ImageView, Scope, SelectedHealth, Selection,
     TENANT_SEPARATOR, TenancyRequest, TenantView, tenant_of,
 };
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};

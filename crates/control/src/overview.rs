@@ -42,6 +42,10 @@ pub struct Overview {
     #[borsh(skip)]
     #[serde(skip)]
     pub held_volumes: u64,
+    /// How many snapshots any tenant may clone, which is also only for the metrics.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub images: u64,
     /// The room of the manager's database, which is also only for the metrics.
     #[borsh(skip)]
     #[serde(skip)]

@@ -12,7 +12,7 @@ use serde::Serialize;
 use stonework_map::Limits;
 
 use crate::message::AdminRequest;
-use crate::{Health, Refusal, RefusalKind, VolumeUsage};
+use crate::{Health, Refusal, RefusalKind, SnapshotName, VolumeUsage};
 
 /// Ends the tenant's part of a volume's name.
 pub const TENANT_SEPARATOR: char = ':';
@@ -146,6 +146,17 @@ pub struct ApiTokenView {
     pub expires_at_seconds: Option<u64>,
 }
 
+/// A *public image*: a snapshot that any tenant may clone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ImageView {
+    /// `VOL@SNAP`.
+    pub name: String,
+    /// The size of a clone.
+    pub size_bytes: u64,
+    /// Since 1970.
+    pub taken_at_seconds: u64,
+}
+
 /// Some of the volumes. The default is all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Selection {
@@ -168,7 +179,7 @@ pub struct SelectedHealth {
     pub reasons: Vec<String>,
 }
 
-/// What is asked about tenants and API tokens.
+/// What is asked about tenants, API tokens and public images.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum TenancyRequest {
@@ -200,6 +211,11 @@ pub enum TenancyRequest {
     ListTokens {
         after: Option<String>,
     },
+    Publish(SnapshotName),
+    Unpublish(SnapshotName),
+    ListImages {
+        after: Option<String>,
+    },
 }
 
 impl TenancyRequest {
@@ -211,6 +227,8 @@ impl TenancyRequest {
                 | Self::RemoveTenant { .. }
                 | Self::CreateToken { .. }
                 | Self::RevokeToken { .. }
+                | Self::Publish(_)
+                | Self::Unpublish(_)
         )
     }
 }

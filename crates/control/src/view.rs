@@ -155,6 +155,9 @@ pub struct ParentView {
     pub snapshot: Option<String>,
     /// How far into the clone a flattening has come, if one is under way.
     pub flattened_bytes: Option<u64>,
+    /// Whether the snapshot is a public image.
+    #[serde(default)]
+    pub public: bool,
 }
 
 /// One node's right to a volume.

@@ -62,6 +62,15 @@ pub struct VolumeIo {
     pub read_bytes: u64,
     /// The data in the writes.
     pub written_bytes: u64,
+    /// The sum of the reads' latencies, without their waits for the volume's rate limits.
+    #[serde(default)]
+    pub read_micros: u64,
+    /// The same for the writes.
+    #[serde(default)]
+    pub write_micros: u64,
+    /// The sum of those waits.
+    #[serde(default)]
+    pub limit_wait_micros: u64,
 }
 
 impl VolumeIo {
@@ -72,7 +81,19 @@ impl VolumeIo {
             writes: operation(self.writes, other.writes),
             read_bytes: operation(self.read_bytes, other.read_bytes),
             written_bytes: operation(self.written_bytes, other.written_bytes),
+            read_micros: operation(self.read_micros, other.read_micros),
+            write_micros: operation(self.write_micros, other.write_micros),
+            limit_wait_micros: operation(self.limit_wait_micros, other.limit_wait_micros),
         }
+    }
+
+    /// The mean latency of a read and of a write, and a request's mean wait for the limits, where there are any.
+    pub fn mean_micros(self) -> [Option<u64>; 3] {
+        [
+            self.read_micros.checked_div(self.reads),
+            self.write_micros.checked_div(self.writes),
+            (self.limit_wait_micros).checked_div(self.reads.saturating_add(self.writes)),
+        ]
     }
 }
 

@@ -23,6 +23,7 @@ use stonework_nbd::DirtyBitmap;
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
 use crate::handover::Departure;
+use crate::metrics::RequestStart;
 use crate::sharers::Sharers;
 use crate::sole_writer::SoleWriter;
 
@@ -60,15 +61,17 @@ impl Export {
     }
 
     /// Counts a request that has succeeded.
-    pub fn count(&self, request: &Request) {
+    pub fn count(&self, request: &Request, start: &RequestStart, now: Instant) {
         let io = &mut *lock(&self.io);
-        let (requests, bytes) = match request {
-            Request::Read { .. } => (&mut io.reads, &mut io.read_bytes),
-            Request::Write { .. } => (&mut io.writes, &mut io.written_bytes),
+        let (requests, bytes, micros) = match request {
+            Request::Read { .. } => (&mut io.reads, &mut io.read_bytes, &mut io.read_micros),
+            Request::Write { .. } => (&mut io.writes, &mut io.written_bytes, &mut io.write_micros),
             _ => return,
         };
         *requests += 1;
         *bytes += request.data_bytes();
+        *micros += start.latency(now).as_micros() as u64;
+        io.limit_wait_micros += start.limit_wait.as_micros() as u64;
     }
 
     /// The export as a client that connects now sees it. NBD has no way to tell a client that is

@@ -20,6 +20,8 @@ pub(crate) struct RequestStart {
     pub started_at: Instant,
     /// When it was last seen to wait for its rate limit, or else when it started.
     pub admitted_at: Instant,
+    /// How long it has waited for its volume's rate limits, which is no fault of the storage.
+    pub limit_wait: Duration,
     /// When it first found the disks full.
     pub refused_at: Option<Instant>,
 }
@@ -37,8 +39,13 @@ impl RequestStart {
             bytes: request.data_bytes() as u32,
             started_at: now,
             admitted_at: now,
+            limit_wait: Duration::ZERO,
             refused_at: None,
         }
+    }
+
+    pub fn latency(&self, now: Instant) -> Duration {
+        (now.saturating_duration_since(self.started_at)).saturating_sub(self.limit_wait)
     }
 }
 
@@ -74,9 +81,7 @@ impl Metrics {
         let Err(error) = result else {
             let stats = &mut self.stats.requests[usize::from(start.kind)];
             stats.bytes += u64::from(start.bytes);
-            return stats
-                .durations
-                .record(now.saturating_duration_since(start.started_at));
+            return stats.durations.record(start.latency(now));
         };
         let reason = match error {
             Error::Full => "full",

@@ -424,9 +424,11 @@ impl Worker {
     }
 
     fn handle_results(&mut self, now: Instant) {
-        while let Some((id, result)) = self.network.poll_result() {
+        while let Some(((id, result), limit_wait)) = self.network.poll_timed_result() {
             let in_flight = self.in_flight_requests.remove(&id);
-            self.finish(in_flight.expect("a request ends exactly once"), result, now);
+            let mut in_flight = in_flight.expect("a request ends exactly once");
+            in_flight.start.limit_wait += limit_wait;
+            self.finish(in_flight, result, now);
         }
     }
 
@@ -456,6 +458,9 @@ impl Worker {
         self.metrics.record(&in_flight.start, &result, now);
         let session = self.activate(in_flight.session);
         let session = session.expect("a session outlasts its requests");
+        if let Some(export) = session.export().filter(|_| result.is_ok()) {
+            export.count(&in_flight.ticket.request, &in_flight.start, now);
+        }
         session.finish(in_flight.ticket, result, now);
     }
 

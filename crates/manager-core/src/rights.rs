@@ -8,7 +8,7 @@
 //! later is closed to such tokens.
 //!
 //! **Invariant.** Whether a name is a tenant's own follows from the name alone. So no response to a
-//! tenant depends on whether another's volume exists.
+//! tenant depends on whether another's volume exists, unless an admin has published a snapshot of that.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -332,9 +332,14 @@ impl TenantRights<'_> {
                 name,
                 placement,
             } => {
-                self.check_own(volume)?;
+                let is_own = self.check_own(volume);
                 let (volume, snapshot) = (volume.clone(), snapshot.clone());
                 let source = registry.find_snapshot(&SnapshotName { volume, snapshot });
+                let is_public =
+                    (source.as_ref()).is_ok_and(|it| registry.is_public((it.0, it.1.id)));
+                if !is_public && !self.is_repeated {
+                    is_own?;
+                }
                 self.admit(name, source.map_or(0, |it| it.1.size_bytes), placement)
             }
             ResizeVolume {
@@ -373,6 +378,7 @@ impl TenantRights<'_> {
                 limit: _,
             }
             | SelectHealth(Selection { tenant: wanted, .. }) => narrow(wanted, tenant),
+            Tenancy(TenancyRequest::ListImages { after: _ }) => Ok(()),
             Tenancy(TenancyRequest::ShowTenant { name }) if name == tenant => Ok(()),
             _ if mutant!(open_by_default) => Ok(()),
             _ => Err(forbidden("a tenant's token cannot ask for this")),
@@ -531,6 +537,7 @@ fn screen_reply(scope: &Scope, reply: Reply) -> Response {
         | Reply::Snapshots(_)
         | Reply::Health(_)
         | Reply::Tenants(_)
+        | Reply::Images(_)
         | Reply::Trash(_)
         | Reply::ApiTokens(_) => reply,
         _ => return Err(forbidden("this token may not see the reply")),
@@ -543,7 +550,7 @@ fn screen_volume(scope: &Scope, mut view: VolumeView) -> VolumeView {
         view.parent = None;
     }
     // An admin can clone one tenant's volume for another.
-    if let Some(parent) = &mut view.parent {
+    if let Some(parent) = view.parent.as_mut().filter(|it| !it.public) {
         for name in [&mut parent.volume, &mut parent.snapshot] {
             name.take_if(|name| tenant_of(name) != tenant_of(&view.name));
         }

@@ -19,6 +19,7 @@ mod encryption;
 mod group;
 mod heartbeat;
 mod ids;
+mod limits;
 mod petition;
 mod pin;
 mod repair;
@@ -41,6 +42,7 @@ pub use ids::{
     AttachmentId, DiskId, Epoch, Generation, GroupId, Incarnation, LogId, Mark, PinId, SegmentId,
     Start, Term, VolumeId,
 };
+pub use limits::{Burst, Limits};
 pub use petition::{Afterwards, Commit, Declined, Loan, Petition, VotedCatalog};
 pub use pin::{Pin, Pinned};
 pub use repair::Repair;
@@ -56,7 +58,7 @@ pub use stonework_seal::{
     Shape,
 };
 pub use volume::{
-    Access, Limits, Log, LogSeat, LostMembers, Proposal, Reseating, Share, User, View, Volume,
+    Access, Log, LogSeat, LostMembers, Proposal, Reseating, Share, User, View, Volume,
 };
 
 /// What one part takes on each member's disk, however few rows it has. Quotas count parts.

@@ -28,6 +28,7 @@ mod node;
 mod output;
 mod progress;
 mod prompt;
+mod public_images;
 mod roles;
 mod scrub;
 mod server;
@@ -82,6 +83,8 @@ enum Command {
     /// Take, list and delete snapshots
     #[command(after_help = NAME_AND_ID)]
     Snap(snap::Arguments),
+    /// Publish snapshots that any tenant may clone
+    Image(public_images::Arguments),
     /// List, restore and purge deleted volumes
     Trash(trash::Arguments),
     /// Set the quotas of tenants, which manage their own volumes through the HTTP API
@@ -146,6 +149,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Revoke(arguments) => token::revoke(arguments),
         Command::Volume(arguments) => volume::run(arguments),
         Command::Snap(arguments) => snap::run(arguments),
+        Command::Image(arguments) => public_images::run(arguments),
         Command::Trash(arguments) => trash::run(arguments),
         Command::Tenant(arguments) => tenant::run(arguments),
         Command::ApiToken(arguments) => tenant::run_token(arguments),

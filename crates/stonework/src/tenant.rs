@@ -38,7 +38,7 @@ pub enum TenantCommand {
         /// The nodes to which it may attach volumes; without any, every gateway
         #[arg(long, value_name = "NODE", num_args = 0.., value_delimiter = ',')]
         hosts: Option<Vec<String>>,
-        #[command(flatten, next_help_heading = "For each volume that it makes")]
+        #[command(flatten, next_help_heading = "For each volume that it gets")]
         limits: limits::Arguments,
     },
     /// List the tenants, and what they use of their quotas

@@ -89,16 +89,27 @@ pub fn describe(
         ..
     }: &VolumeView,
 ) -> String {
+    let labels = ["a read takes", "a write takes", "the limits add"];
+    let means = labels
+        .into_iter()
+        .zip(io.mean_micros())
+        .filter_map(|(label, micros)| {
+            Some(format!(
+                "; {label} {:.2} ms",
+                micros.filter(|&it| it > 0)? as f64 / 1000.0
+            ))
+        });
     format!(
         "{} used, {} stored, and {} more for snapshots\n\
-         {} reads/s ({}/s), {} writes/s ({}/s)",
+         {} reads/s ({}/s), {} writes/s ({}/s){}",
         rounded(usage.used_bytes),
         rounded(usage.stored_bytes),
         rounded(usage.snapshot_bytes),
         io.reads,
         rounded(io.read_bytes),
         io.writes,
-        rounded(io.written_bytes)
+        rounded(io.written_bytes),
+        String::from_iter(means)
     )
 }
 

@@ -7,8 +7,8 @@ use stonework_map::{Access, Limits, PinId, VolumeId};
 use super::{Error, ManagerClient, all_pages, reply};
 use crate::message::{AdminRequest, BadMessage, Reply, Request, Stamp};
 use crate::{
-    Placement, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotState, SnapshotView,
-    TrashRequest, TrashView, VolumeSpec, VolumeView,
+    ImageView, Placement, Refusal, RefusalKind, SnapshotName, SnapshotOrigin, SnapshotState,
+    SnapshotView, TenancyRequest, TrashRequest, TrashView, VolumeSpec, VolumeView,
 };
 
 /// For admins: volumes.
@@ -430,6 +430,29 @@ impl ManagerClient {
             origin,
         };
         self.admin(request).map(drop)
+    }
+
+    /// Lets any tenant clone the snapshot.
+    pub fn publish(&mut self, name: &SnapshotName) -> Result<(), Error> {
+        self.admin(TenancyRequest::Publish(name.clone()).into())
+            .map(drop)
+    }
+
+    /// Ends that at once, and for good once [`Self::check_last_change`] succeeds.
+    pub fn unpublish(&mut self, name: &SnapshotName) -> Result<(), Error> {
+        self.admin(TenancyRequest::Unpublish(name.clone()).into())
+            .map(drop)
+    }
+
+    /// The snapshots that any tenant may clone, by name.
+    pub fn list_images(&mut self) -> Result<Vec<ImageView>, Error> {
+        all_pages(|last: Option<&ImageView>| {
+            let after = last.map(|it| it.name.clone());
+            reply!(
+                self.admin(TenancyRequest::ListImages { after }.into()),
+                Images
+            )
+        })
     }
 
     /// A volume's snapshots, the oldest first.

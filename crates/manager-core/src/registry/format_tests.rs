@@ -259,6 +259,7 @@ fn volume() -> Volume {
         limits: Limits {
             iops: 11.try_into().ok(),
             bytes_per_second: None,
+            ..Limits::default()
         },
         generation: Generation(12),
         user: Some(User {

@@ -120,6 +120,7 @@ impl Registry {
         );
         let is_taken = |&(_, pin): &(VolumeId, PinId)| entry.record.snapshot(pin).is_some();
         self.state.origins.retain_in(all.clone(), is_taken);
+        (self.state.images).retain_in(all.clone(), |it| is_taken(it) && !entry.is_deleted);
         (self.state.snapshot_sets).retain_in(all, |it| {
             is_taken(it) || entry.demanded_pins().any(|pin| pin == it.1)
         });

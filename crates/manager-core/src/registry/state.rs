@@ -656,6 +656,8 @@ pub struct State {
     pub(crate) origins: Table<(VolumeId, PinId), stonework_control::SnapshotOrigin>,
     /// The [set](crate::snapshot_sets) of each snapshot that has one, which is named by its first.
     pub(crate) snapshot_sets: Table<(VolumeId, PinId), PinId>,
+    /// The snapshots that any tenant may clone.
+    pub(crate) images: Table<(VolumeId, PinId), ()>,
     /// The groups whose records [may be old](super::frozen).
     pub(crate) frozen_groups: Table<GroupId, Freeze>,
     /// The servers that have come with blank disks while any group was frozen.
@@ -727,6 +729,7 @@ impl State {
             shown_findings: Table::load(b'f', rows)?,
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
             origins: Table::load(b'O', rows)?,
+            images: Table::load(b'P', rows)?,
             snapshot_sets: Table::load(b'S', rows)?,
             frozen_groups: Table::load(b'F', rows)?,
             blank_arrivals: Table::load(b'B', rows)?,
@@ -753,6 +756,7 @@ impl State {
         self.shown_findings.take_changes(&mut changes);
         self.unlogged_acts.take_changes(&mut changes);
         self.origins.take_changes(&mut changes);
+        self.images.take_changes(&mut changes);
         self.snapshot_sets.take_changes(&mut changes);
         self.frozen_groups.take_changes(&mut changes);
         self.blank_arrivals.take_changes(&mut changes);
@@ -822,8 +826,11 @@ impl State {
         }
     }
 
-    /// Any token may have been used or withdrawn since this state was copied.
+    /// Any token may have been used or withdrawn since this state was copied, and any image.
     fn void_tokens(&mut self) {
+        for image in Vec::from_iter(self.images.keys().copied()) {
+            self.images.remove(&image);
+        }
         for name in self.tokens.keys().cloned().collect::<Vec<_>>() {
             self.tokens.remove(&name);
         }

@@ -1,9 +1,9 @@
-//! The registry's tenants and API tokens.
+//! The registry's tenants, API tokens and public images.
 
 use stonework_control::{Allowance, Refusal, Selection, TENANT_SEPARATOR, tenant_of};
-use stonework_map::{Limits, VolumeId};
+use stonework_map::{Limits, PinId, VolumeId};
 
-use super::{ApiTokenEntry, Registry};
+use super::{ApiTokenEntry, Registry, VolumeEntry};
 use crate::names;
 
 impl Registry {
@@ -49,6 +49,19 @@ impl Registry {
                     |host: &String| self.attached_to(id, None).any(|(_, it)| it.node == *host);
                 host.as_ref().is_none_or(is_at)
             })
+    }
+
+    /// A row outlasts the deletion of its snapshot until the record has that.
+    pub(crate) fn is_public(&self, (volume, pin): (VolumeId, PinId)) -> bool {
+        let is_kept = |it: &VolumeEntry| !it.is_deleted && !it.deleted_snapshots.contains(&pin);
+        self.images.contains_key(&(volume, pin)) && is_kept(&self.volumes[&volume])
+    }
+
+    pub(crate) fn set_public(&mut self, snapshot: (VolumeId, PinId), is_public: bool) {
+        match is_public {
+            true => self.state.images.insert(snapshot, ()),
+            false => _ = self.state.images.remove(&snapshot),
+        }
     }
 
     pub(crate) fn put_api_token(&mut self, hash: [u8; 32], token: ApiTokenEntry) {

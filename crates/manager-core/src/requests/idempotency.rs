@@ -148,6 +148,12 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         Tenancy(SetTenant { name, .. } | RemoveTenant { name }) => {
             vec![Target::Tenancy(format!("tenant {name}"))]
         }
+        Tenancy(Publish(name) | Unpublish(name)) => {
+            vec![
+                Target::Tenancy(format!("image {name}")),
+                Target::Volume(name.to_string()),
+            ]
+        }
         Tenancy(CreateToken { name, .. } | RevokeToken { name }) => {
             vec![Target::Tenancy(format!("token {name}"))]
         }
@@ -175,6 +181,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | Tenancy(ShowTenant { .. } | ListTenants { .. } | ShowToken { .. } | ListTokens { .. })
         | SelectVolumes { .. }
         | SelectHealth(_)
+        | Tenancy(ListImages { .. })
         | Trash(TrashRequest::List { .. } | TrashRequest::Show(_))
         | ShowNode { .. }
         | CheckChange(_) => Vec::new(),

@@ -8,6 +8,7 @@
 pub(crate) mod attachments;
 pub(crate) mod clones;
 pub(crate) mod idempotency;
+mod images;
 pub(crate) mod keys;
 mod lineage;
 pub(crate) mod maintenance;

@@ -9,6 +9,7 @@ use stonework_control::{
 use stonework_map::PublicKey;
 use stonework_mutant::mutant;
 
+use super::images;
 use crate::audit::{self, audit};
 use crate::names;
 use crate::registry::{ApiTokenEntry, Registry, VolumeEntry};
@@ -30,6 +31,7 @@ pub(crate) fn apply(
     match request {
         SetTenant { name, allowance } => {
             names::check_tenant(&name)?;
+            super::volumes::check_limits(allowance.limits)?;
             for host in &allowance.hosts {
                 names::check("node", host)?;
             }
@@ -71,6 +73,9 @@ pub(crate) fn apply(
             registry.note_ended_right(&format!("the API token {name}"));
             audit!(WARN, token = name, "revoked an API token");
         }
+        Publish(name) => images::set_public(registry, &name, true)?,
+        Unpublish(name) => images::set_public(registry, &name, false)?,
+        ListImages { after } => return Ok(Reply::Images(images::list(registry, after))),
         ShowToken { hash } => {
             let view = registry.api_tokens.get(&hash).map(|it| it.view.clone());
             return Ok(Reply::ApiTokens(Vec::from_iter(view)));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use stonework_control::{CodeChoice, Placement, Refusal, RefusalKind, Size, VolumeSpec, tenant_of};
 use stonework_map::{
-    Code, Generation, GroupId, Incarnation, Limits, Log, LogId, Mark, ServerId, Share, View,
+    Burst, Code, Generation, GroupId, Incarnation, Limits, Log, LogId, Mark, ServerId, Share, View,
     Volume, VolumeId,
 };
 
@@ -140,6 +140,7 @@ pub(super) fn place(
     placement: Placement,
 ) -> Result<(VolumeId, Vec<Share>), Refusal> {
     let (code, size_bytes) = (spec.code, spec.size_bytes);
+    check_limits(placement.limits)?;
     registry.check_name_is_released(&spec.name)?;
     check_most_servers_agree(registry, liveness)?;
     planner.check_overcommit(registry, liveness, code, size_bytes)?;
@@ -291,12 +292,18 @@ pub(crate) fn set_limits(
     limits: Limits,
 ) -> Result<VolumeId, Refusal> {
     let id = registry.find_volume_to_change(name)?;
+    check_limits(limits)?;
     if limits != registry.volumes[&id].limits {
         audit!(
             INFO,
             volume = name,
             limits.iops,
             limits.bytes_per_second,
+            limits.read_iops,
+            limits.read_bytes_per_second,
+            limits.write_iops,
+            limits.write_bytes_per_second,
+            burst = limits.burst.map(tracing::field::debug),
             "changed a volume's limits"
         );
         registry.want_limits(id, limits);
@@ -380,6 +387,17 @@ pub(crate) fn delete(
         super::trash::limit(registry, tenant);
     }
     Ok(id)
+}
+
+pub(super) fn check_limits(limits: Limits) -> Result<(), Refusal> {
+    if limits.burst.is_none_or(Burst::is_valid) {
+        return Ok(());
+    }
+    let message = format!(
+        "a burst has 2 to {} times the rates, for a second to a day",
+        Burst::MAX_FACTOR
+    );
+    Err(Refusal::new(RefusalKind::Invalid, message))
 }
 
 fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {

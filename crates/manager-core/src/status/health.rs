@@ -96,6 +96,7 @@ impl<'a> HealthReport<'a> {
             gateways_up: gateways_up.count() as u32,
             database_space: self.views.database_space,
             held_volumes: self.registry.open_sets().values().flatten().count() as u64,
+            images: self.registry.images.len() as u64,
             volumes_with_losses: self.losses().count() as u64,
             busiest: self.loads.busiest(),
             history: self.loads.history(),

@@ -111,7 +111,9 @@ impl Loads {
             Some((traffic, *traffic.volumes.get(&id)?))
         });
         reports.fold(VolumeIo::default(), |sum, (traffic, io)| {
-            sum.combine(io, |sum, amount| sum + per_second(amount, traffic))
+            sum.combine(io, |sum, amount| {
+                sum.saturating_add(per_second(amount, traffic))
+            })
         })
     }
 

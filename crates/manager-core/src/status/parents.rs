@@ -26,6 +26,7 @@ pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Optio
         .unwrap_or(0)
         .min(volume.blocks());
     Some(ParentView {
+        public: registry.is_public((ancestor.volume, ancestor.pin)),
         volume: parent.map(|it| it.name.clone()),
         snapshot: is_named.then(|| registry.subject_name(ancestor.volume, Some(ancestor.pin))),
         flattened_bytes: is_flattening.then_some(blocks * BLOCK_BYTES as u64),

@@ -284,6 +284,7 @@ fn a_watch_wakes_for_the_admins_changes_and_not_for_the_holders_commits() {
     let limits = Limits {
         iops: 5.try_into().ok(),
         bytes_per_second: None,
+        ..Limits::default()
     };
     world
         .admin(AdminRequest::LimitVolume {

@@ -37,7 +37,8 @@ fn no_volume_of_a_set_is_written_until_all_are_pinned_even_across_a_restart() {
         if is_shared {
             world.detach("v");
             world.share(A, "v");
-            world.write(A, "v", 0, BLOCK, 1).unwrap();
+            let first = world.request(A, "v", write(1));
+            world.wait_for(first).unwrap();
         }
         // The manager takes these servers for up.
         only_ws

@@ -368,3 +368,23 @@ fn a_hosts_token_that_a_token_has_made_waits_for_the_servers_after_a_start() {
     let show = AdminRequest::ShowVolume { name: "v".into() };
     assert_refused(ask(&mut world, &secret, show), RefusalKind::Unavailable);
 }
+
+#[test]
+fn no_old_state_makes_a_withdrawn_image_public_again() {
+    for provenance in [Provenance::Snapshot, Provenance::Copy, Provenance::Backup] {
+        let mut world = World::with_volume(6);
+        world.snap("v@1");
+        let name = || "v@1".parse().unwrap();
+        world.admin(TenancyRequest::Publish(name()).into()).unwrap();
+        let copy = world.manager.copy();
+        world
+            .admin(TenancyRequest::Unpublish(name()).into())
+            .unwrap();
+        world.run(5 * SECOND);
+
+        world.start_manager_on(copy, provenance);
+        world.run(20 * SECOND);
+        let listed = world.admin(TenancyRequest::ListImages { after: None }.into());
+        assert_eq!(listed, Ok(Reply::Images(Vec::new())));
+    }
+}

@@ -2,12 +2,14 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
 use crate::api::{FLAGS, clone, create, open, snapshot};
-use crate::harness::{Answer, MIB, Region, Run, TestCluster, eventually};
+use crate::harness::{Answer, MIB, Region, Run, TestCluster, connect, eventually, tool};
 use crate::images::shell;
+use crate::seeing::{gateway_metric, give_token};
 
 #[test]
 fn a_volume_with_hundreds_of_clones_has_a_snapshot_and_a_chain_of_restores_has_no_end() {
@@ -146,5 +148,82 @@ fn a_set_of_snapshots_has_a_prefix_of_a_guests_writes_through_faults() {
         let outcome = taker.join();
         is_over.store(true, SeqCst);
         outcome.unwrap();
+    });
+}
+
+#[test]
+fn any_tenant_clones_a_public_image_and_learns_nothing_of_other_snapshots() {
+    let cluster = TestCluster::up(FLAGS);
+    let (api, admin) = (
+        cluster.tenant("t", "--quota 128M --iops 9000"),
+        cluster.api_as("root --admin"),
+    );
+    let mut image = Region::filled(&mut cluster.disk(), 0..MIB);
+    cluster.command("snap create vol0@public").succeeds();
+    cluster.command("snap create vol0@private").succeeds();
+    api.ask("PUT /images/vol0@public").fails(403, "forbidden");
+    cluster.command("image publish vol0@public").succeeds();
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+    assert_eq!(api.names("/images"), ["vol0@public"]);
+
+    let unknown = clone(&api, "none", Some("public"), "t:x");
+    assert_eq!(unknown.0, 403);
+    for snapshot in [Some("private"), Some("none"), None] {
+        assert_eq!(clone(&api, "vol0", snapshot, "t:x"), unknown);
+    }
+    clone(&api, "vol0", Some("public"), "other:x").fails(403, "forbidden");
+    let made = clone(&api, "vol0", Some("public"), "t:a").is(201);
+    assert_eq!(
+        (&made["parent"]["snapshot"], &made["limits"]["iops"]),
+        (&json!("vol0@public"), &json!(9000))
+    );
+    clone(&api, "vol0", Some("public"), "t:b").is(201);
+    clone(&api, "vol0", Some("public"), "t:c").fails(409, "over_quota");
+
+    api.ask("DELETE /volumes/t:b").is(204);
+    admin.ask("DELETE /images/vol0@public").is(204);
+    assert_eq!(clone(&api, "vol0", Some("public"), "t:x"), unknown);
+    image.check(&mut open(&cluster, &api, "t:a"));
+}
+
+/// The waits follow from the limit, and no machine can make them shorter.
+#[test]
+fn writes_wait_for_their_own_limit_after_a_burst_and_that_is_no_latency() {
+    let cluster = TestCluster::up(FLAGS);
+    let limit = "volume limit vol0 --write-iops 5 --burst 2x2s";
+    assert!(
+        cluster
+            .command(limit)
+            .succeeds()
+            .contains("5 writes a second, or 2 times that for 2 s")
+    );
+    cluster
+        .command("volume limit vol0 --burst 1x2s")
+        .fails_with("as in 4x30s");
+    give_token(&cluster);
+    eventually("the volume is served", || {
+        connect(cluster.nbd(), "vol0").is_ok()
+    });
+
+    let (admin, started) = (cluster.api_as("root --admin"), Instant::now());
+    let mut bench = tool("qemu-img");
+    bench
+        .args("bench -f raw -w -d 30 -c 30 -s 4k".split(' '))
+        .arg(cluster.uri())
+        .succeeds();
+    assert!(started.elapsed() >= Duration::from_millis(3500));
+    let seconds = |name: &str| gateway_metric(&cluster, name);
+    let count = r#"gateway_volume_requests_total{volume="vol0",op="write"}"#;
+    eventually("the writes are counted", || seconds(count) == 30.0);
+    let [latency, waits] =
+        ["request", "limit_wait"].map(|it| seconds(&format!("gateway_volume_{it}_seconds_total")));
+    assert!(waits > 30.0 && latency > 0.0, "{latency} {waits}");
+    assert!(latency + waits <= 30.0 * started.elapsed().as_secs_f64());
+
+    let mut disk = cluster.disk();
+    eventually("the API has the latency of reads", || {
+        disk.read(0, 4096).unwrap();
+        admin.ask("GET /volumes/vol0").1["latency"]["read_us"].is_u64()
     });
 }

@@ -30,7 +30,7 @@ def case():
             c.start(name)
         time.sleep(4)
 
-        say("delete:", *c.run("volume", "delete", "v", "--wait", 10))
+        say("delete:", *c.run("volume", "delete", "v", "--purge", "--wait", 10))
         say("salvage:", *c.run("volume", "salvage", "v", "--force", timeout=10))
         is_ill, status = c.run("status", "--wait-ok", 20)
         say(status)
