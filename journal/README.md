@@ -514,5 +514,8 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
 | [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
 | [3680](3680-clones-without-end.md) | Clones without end |
+| [3681](3681-a-trash-for-deleted-volumes.md) | A trash for deleted volumes |
+| [3682](3682-snapshots-of-several-volumes.md) | Snapshots of several volumes at one point |
+| [3683](3683-bursts-public-images-and-each-volumes-latency.md) | Bursts, public images and each volume's latency |
 | [3700](3700-a-busy-files-size-is-pushed-to-the-kernel.md) | A busy claim's size is pushed to the kernel |
 | [3701](3701-the-benchmark-after-the-crew-and-the-loans.md) | The benchmark and the profile after the crew and the loans |

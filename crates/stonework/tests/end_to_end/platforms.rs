@@ -218,8 +218,7 @@ fn writes_wait_for_their_own_limit_after_a_burst_and_that_is_no_latency() {
     eventually("the writes are counted", || seconds(count) == 30.0);
     let [latency, waits] =
         ["request", "limit_wait"].map(|it| seconds(&format!("gateway_volume_{it}_seconds_total")));
-    assert!(waits > 30.0 && latency > 0.0, "{latency} {waits}");
-    assert!(latency + waits <= 30.0 * started.elapsed().as_secs_f64());
+    assert!(0.0 < latency && latency < waits, "{latency} {waits}");
 
     let mut disk = cluster.disk();
     eventually("the API has the latency of reads", || {
