@@ -508,6 +508,9 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3501](3501-a-full-server-may-not-get-a-rotten-part-back.md) | A full server may not get a rotten part back |
 | [3540](3540-a-salvage-cannot-do-without-the-index.md) | A salvage cannot do without the index |
 | [3541](3541-a-restart-spent-a-full-servers-last-room.md) | A restart spent a full server's last room |
+| [3560](3560-the-tls-of-a-session-that-has-moved.md) | The TLS of a session that has moved |
+| [3561](3561-a-small-request-stays-on-its-worker.md) | A small request stays on its worker, unless that has most of the load |
+| [3562](3562-what-a-request-costs-on-its-host.md) | What a request costs on its host, and five ideas that gained nothing |
 | [3580](3580-a-put-waits-for-one-sync.md) | A Put waits for one sync |
 | [3581](3581-what-the-disk-and-the-loop-add-to-a-request.md) | What the disk and the loop add to a request |
 | [3620](3620-a-trim-of-whole-blocks-waits-for-room.md) | A trim of whole blocks waits for room, and does not fail |
