@@ -1,0 +1,69 @@
+//! Back-ups of disks in an S3 bucket, which is trusted with nothing: see docs/BACKUPS.md.
+//!
+//! A back-up is a stream of bytes, and this crate does not look inside. Each is either *full*, or builds on
+//! a *parent*, so that a restore plays a *chain* of streams. The back-ups under one volume's name are a
+//! [`Series`].
+//!
+//! ```text
+//! stonework-backups-1              shows that the secret is the right one
+//! manifests/SERIES/ID              says what a back-up is, and how long
+//! pieces/SERIES/ID/0, 1, ...       its stream, in pieces of 8 MiB
+//!
+//! SERIES = a keyed hash of the volume's name
+//! ID     = the back-up's number in its series, '-', 128 random bits
+//! ```
+//!
+//! Each object is written once, and sealed with a key that follows from the secret and its name. So the
+//! bucket can withhold objects, but cannot read, change or swap them.
+//!
+//! **Invariant.** A manifest is written after its pieces and deleted before them, and a parent is deleted
+//! after its children. So a command may be killed at any moment.
+
+mod bucket;
+mod manifest;
+mod pieces;
+mod repository;
+mod secret;
+mod series;
+#[cfg(test)]
+mod tests;
+
+pub use bucket::{Bucket, S3Settings};
+pub use manifest::{BackupId, Disk, Manifest};
+pub use pieces::{Download, Upload};
+pub use repository::Repository;
+pub use secret::Secret;
+pub use series::{Retention, Series};
+
+/// Why a bucket or a back-up cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A request has failed, and so have its repeats.
+    #[error(
+        "the bucket does not serve a request: {0}\nhint: check its address, its name and the access key"
+    )]
+    Bucket(#[from] object_store::Error),
+    /// The threads that talk to the bucket cannot be started.
+    #[error("cannot start threads: {0}")]
+    Threads(std::io::Error),
+    /// Nobody has prepared the bucket.
+    #[error("the bucket has no back-ups under this prefix\nhint: check it, or run `stonework backup init`")]
+    NotPrepared,
+    /// The first object does not open.
+    #[error("the secret is not the one of this bucket's back-ups\nhint: check `secret_file`")]
+    WrongSecret,
+    /// An object is not there.
+    #[error("the bucket has lost the object {0}")]
+    Missing(String),
+    /// An object is not what was stored under its name.
+    #[error("the bucket has damaged or replaced the object {0}")]
+    Damaged(String),
+    /// A back-up's parent has no sound manifest.
+    #[error("the back-up builds on number {0}, whose manifest the bucket has lost or damaged")]
+    BrokenChain(u64),
+    /// A back-up was given up, since its parent or its pieces may have been pruned.
+    #[error("another back-up of this name has ended meanwhile\nhint: run one at a time")]
+    Overtaken,
+}
+
+type Result<T> = std::result::Result<T, Error>;

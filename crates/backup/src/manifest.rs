@@ -1,0 +1,63 @@
+//! What the bucket says of one back-up. These bytes are a stored format.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Names a back-up within its series. The order is that of age, and needs no clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BackupId {
+    /// One more than the highest in the series when the back-up began.
+    pub number: u64,
+    /// Tells apart the attempts at one number.
+    pub nonce: u128,
+}
+
+impl fmt::Display for BackupId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{:032x}", self.number, self.nonce)
+    }
+}
+
+impl FromStr for BackupId {
+    type Err = ();
+
+    /// Takes only what `Display` writes, and only numbers that can be followed by many more.
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (number, nonce) = text.split_once('-').ok_or(())?;
+        let id = Self {
+            number: number.parse::<u32>().map_err(drop)?.into(),
+            nonce: u128::from_str_radix(nonce, 16).map_err(drop)?,
+        };
+        (id.to_string() == text).then_some(id).ok_or(())
+    }
+}
+
+/// The disk that a back-up is of.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Disk {
+    /// The volume's name, which decides the series.
+    pub name: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// Its block size.
+    pub block_bytes: u32,
+    /// When its snapshot was taken, since 1970.
+    pub taken_at_seconds: u64,
+    /// That snapshot's identity, by which the next back-up finds what to compare with.
+    pub snapshot: [u8; 32],
+}
+
+/// A back-up that has ended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// Its place in the series.
+    pub id: BackupId,
+    /// The back-up whose stream comes before its own, unless it is full.
+    pub parent: Option<BackupId>,
+    /// What it is of.
+    pub disk: Disk,
+    /// The length of its own stream.
+    pub stream_bytes: u64,
+}

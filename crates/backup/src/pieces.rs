@@ -1,0 +1,158 @@
+//! A back-up's stream on its way to and from the bucket. Several pieces travel at once, and each is sealed or
+//! opened on the thread that carries it.
+
+use std::collections::VecDeque;
+use std::io::{self, Cursor, Read};
+
+use tokio::task::JoinHandle;
+
+use crate::secret::SEAL_BYTES;
+use crate::{BackupId, Manifest, Repository, Result, Series};
+
+/// The length of each piece but the last. It is part of the stored format.
+pub(crate) const PIECE_BYTES: usize = 8 << 20;
+const PIECES_IN_FLIGHT: usize = 8;
+
+pub(crate) fn directory(series: &str, id: BackupId) -> String {
+    format!("pieces/{series}/{id}")
+}
+
+/// Requests whose outcomes are taken in order. Dropping this calls off the rest.
+struct InFlight<T> {
+    repository: Repository,
+    requests: VecDeque<JoinHandle<Result<T>>>,
+}
+
+impl<T: Send + 'static> InFlight<T> {
+    fn new(repository: &Repository) -> Self {
+        Self {
+            repository: repository.clone(),
+            requests: VecDeque::new(),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.requests.len() >= PIECES_IN_FLIGHT
+    }
+
+    fn start(&mut self, request: impl Future<Output = Result<T>> + Send + 'static) {
+        (self.requests).push_back(self.repository.runtime.spawn(request));
+    }
+
+    fn finish_oldest(&mut self) -> Result<Option<T>> {
+        let oldest = self.requests.pop_front();
+        let outcome = oldest.map(|it| self.repository.runtime.block_on(it));
+        (outcome.map(|it| it.expect("a request does not panic"))).transpose()
+    }
+}
+
+impl<T> Drop for InFlight<T> {
+    fn drop(&mut self) {
+        self.requests.iter().for_each(JoinHandle::abort);
+    }
+}
+
+/// A back-up that is being written. It counts for nothing until it is [finished](Repository::finish), and is
+/// of no use after an error.
+pub struct Upload {
+    /// As it was when this began.
+    pub(crate) series: Series,
+    pub(crate) id: BackupId,
+    /// What has been handed to the bucket.
+    sent_bytes: u64,
+    piece: Vec<u8>,
+    puts: InFlight<()>,
+}
+
+impl Upload {
+    pub(crate) fn new(repository: &Repository, series: Series) -> Self {
+        Self {
+            id: BackupId {
+                number: series.highest_number() + 1,
+                nonce: rand::random(),
+            },
+            series,
+            sent_bytes: 0,
+            piece: Vec::new(),
+            puts: InFlight::new(repository),
+        }
+    }
+
+    /// Adds to the stream.
+    pub fn put(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let room = PIECE_BYTES - self.piece.len();
+            let (first, rest) = bytes.split_at(room.min(bytes.len()));
+            self.piece.reserve_exact(room + SEAL_BYTES);
+            self.piece.extend(first);
+            bytes = rest;
+            if self.piece.len() == PIECE_BYTES {
+                self.send_piece()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_piece(&mut self) -> Result<()> {
+        if self.puts.is_full() {
+            self.puts.finish_oldest()?;
+        }
+        let index = self.sent_bytes / PIECE_BYTES as u64;
+        let name = format!("{}/{index}", directory(&self.series.key, self.id));
+        let piece = std::mem::take(&mut self.piece);
+        self.sent_bytes += piece.len() as u64;
+        let bucket = self.puts.repository.bucket.clone();
+        self.puts.start(bucket.put(name, piece));
+        Ok(())
+    }
+
+    /// Returns the stream's length, once the bucket has all of it.
+    pub(crate) fn drain(&mut self) -> Result<u64> {
+        if !self.piece.is_empty() {
+            self.send_piece()?;
+        }
+        while self.puts.finish_oldest()?.is_some() {}
+        Ok(self.sent_bytes)
+    }
+}
+
+/// A back-up's stream. It gives no byte that has not been checked, and fails rather than end early. It
+/// fetches nothing before it is first read, and is of no use after an error.
+pub struct Download {
+    directory: String,
+    unasked: std::ops::Range<u64>,
+    piece: Cursor<Vec<u8>>,
+    gets: InFlight<Vec<u8>>,
+}
+
+impl Download {
+    pub(crate) fn new(repository: &Repository, series: &str, backup: &Manifest) -> Self {
+        Self {
+            directory: directory(series, backup.id),
+            unasked: 0..backup.stream_bytes.div_ceil(PIECE_BYTES as u64),
+            piece: Cursor::default(),
+            gets: InFlight::new(repository),
+        }
+    }
+
+    fn next_piece(&mut self) -> Result<Option<Vec<u8>>> {
+        while !self.gets.is_full()
+            && let Some(index) = self.unasked.next()
+        {
+            let name = format!("{}/{index}", self.directory);
+            let bucket = self.gets.repository.bucket.clone();
+            self.gets.start(bucket.get(name, PIECE_BYTES));
+        }
+        self.gets.finish_oldest()
+    }
+}
+
+impl Read for Download {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.piece.position() == self.piece.get_ref().len() as u64 {
+            let piece = self.next_piece().map_err(io::Error::other)?;
+            self.piece = Cursor::new(piece.unwrap_or_default());
+        }
+        self.piece.read(buffer)
+    }
+}
