@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use crate::{cargo, output, packages, root, target};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
-const UNITS: [&str; 3] = [
+const UNITS: [&str; 4] = [
+    "stonework-backup.service",
     "stonework-manager.service",
     "stonework-server@.service",
     "stonework-gateway.service",

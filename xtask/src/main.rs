@@ -10,6 +10,7 @@ mod packages;
 mod profiled;
 mod python;
 mod releases;
+mod s3;
 mod stages;
 
 use std::path::{Path, PathBuf};
@@ -233,6 +234,7 @@ fn build_tests() -> Result<Command> {
         .env("RUST_TEST_THREADS", cores.min(MAX_CLUSTERS).to_string())
         .envs(releases::environment())
         .env("STONEWORK_POSTGRESQL", packages::postgresql()?)
+        .env("STONEWORK_WEED", s3::weed()?)
         .env("STONEWORK_CSI_SANITY", csi::sanity()?)
         .env("STONEWORK_SCHEMATHESIS", python::schemathesis()?)
         .env("PATH", packages::path());

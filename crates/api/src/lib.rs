@@ -6,6 +6,7 @@
 //! The OpenAPI document is generated from the handlers and from [`model`].
 
 mod attachments;
+mod backups;
 mod caller;
 mod clones;
 mod cluster;

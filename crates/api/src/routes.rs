@@ -19,7 +19,9 @@ use crate::caller::{IDEMPOTENCY_KEY, MAX_KEY_BYTES, Patience};
 use crate::error::Error;
 use crate::model::ErrorBody;
 use crate::queue::Queue;
-use crate::{attachments, clones, cluster, images, snapshots, tenants, trash, upgrades, volumes};
+use crate::{
+    attachments, backups, clones, cluster, images, snapshots, tenants, trash, upgrades, volumes,
+};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 
@@ -47,6 +49,7 @@ fn operations() -> OpenApiRouter<Arc<Queue>> {
         .routes(routes!(clones::clone_volume))
         .routes(routes!(clones::flatten_volume))
         .routes(routes!(clones::roll_back))
+        .routes(routes!(backups::get_backups, backups::request_backup))
         .routes(routes!(images::list_images))
         .routes(routes!(images::publish, images::unpublish))
         .routes(routes!(trash::list_trash))

@@ -47,7 +47,9 @@ pub enum Error {
     #[error("cannot start threads: {0}")]
     Threads(std::io::Error),
     /// Nobody has prepared the bucket.
-    #[error("the bucket has no back-ups under this prefix\nhint: check it, or run `stonework backup init`")]
+    #[error(
+        "the bucket has no back-ups under this prefix\nhint: check it, or run `stonework backup init`"
+    )]
     NotPrepared,
     /// The first object does not open.
     #[error("the secret is not the one of this bucket's back-ups\nhint: check `secret_file`")]
@@ -62,7 +64,9 @@ pub enum Error {
     #[error("the back-up builds on number {0}, whose manifest the bucket has lost or damaged")]
     BrokenChain(u64),
     /// A back-up was given up, since its parent or its pieces may have been pruned.
-    #[error("another back-up of this name has ended meanwhile\nhint: run one at a time")]
+    #[error(
+        "another command has made or deleted a back-up of this name meanwhile\nhint: run this one again"
+    )]
     Overtaken,
 }
 

@@ -17,6 +17,11 @@ pub(crate) fn directory(series: &str, id: BackupId) -> String {
     format!("pieces/{series}/{id}")
 }
 
+/// How many pieces a stream has.
+pub(crate) fn count(stream_bytes: u64) -> u64 {
+    stream_bytes.div_ceil(PIECE_BYTES as u64)
+}
+
 /// Requests whose outcomes are taken in order. Dropping this calls off the rest.
 struct InFlight<T> {
     repository: Repository,
@@ -97,6 +102,10 @@ impl Upload {
         if self.puts.is_full() {
             self.puts.finish_oldest()?;
         }
+        assert!(
+            self.sent_bytes.is_multiple_of(PIECE_BYTES as u64),
+            "the stream has ended"
+        );
         let index = self.sent_bytes / PIECE_BYTES as u64;
         let name = format!("{}/{index}", directory(&self.series.key, self.id));
         let piece = std::mem::take(&mut self.piece);
@@ -106,8 +115,8 @@ impl Upload {
         Ok(())
     }
 
-    /// Returns the stream's length, once the bucket has all of it.
-    pub(crate) fn drain(&mut self) -> Result<u64> {
+    /// Ends the stream. Returns its length, once the bucket has all of it.
+    pub fn drain(&mut self) -> Result<u64> {
         if !self.piece.is_empty() {
             self.send_piece()?;
         }
@@ -129,7 +138,7 @@ impl Download {
     pub(crate) fn new(repository: &Repository, series: &str, backup: &Manifest) -> Self {
         Self {
             directory: directory(series, backup.id),
-            unasked: 0..backup.stream_bytes.div_ceil(PIECE_BYTES as u64),
+            unasked: 0..count(backup.stream_bytes),
             piece: Cursor::default(),
             gets: InFlight::new(repository),
         }

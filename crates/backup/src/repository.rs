@@ -119,11 +119,18 @@ impl Repository {
             stream_bytes,
         };
 
-        // A pruning spares this back-up's parent and pieces only while no other has reached its number.
+        // A pruning spares this back-up's parent and pieces only while no other has reached its number, and
+        // a deletion of the series spares nothing.
         let check_is_newest = async || {
             let ids = self.ids_in("manifests", &series.key).await?;
             let has_rival = ids.iter().any(|it| it.number >= id.number && it != id);
-            (!has_rival).then_some(()).ok_or(Error::Overtaken)
+            let has_parent = manifest.parent.is_none_or(|it| ids.contains(&it));
+            let directory = pieces::directory(&series.key, *id);
+            let count = self.bucket.children(&directory).await?.len() as u64;
+            let is_whole = has_parent && count == pieces::count(stream_bytes);
+            (is_whole && !has_rival)
+                .then_some(())
+                .ok_or(Error::Overtaken)
         };
         let name = manifest_name(&series.key, *id);
         let bytes = borsh::to_vec(&manifest).expect("a vector takes any write");
@@ -144,28 +151,32 @@ impl Repository {
     /// expired.
     pub fn prune(&self, series: &Series, retention: Retention) -> Result<usize> {
         let expired = series.expired(retention);
-        self.delete(series, &expired)?;
+        // A back-up that is still running has a higher number, or has been overtaken.
+        self.delete(series, &expired, series.highest_number())?;
         Ok(expired.len())
     }
 
-    /// Deletes all back-ups of a series.
+    /// Deletes all back-ups of a series. One that is running then fails.
     pub fn delete_all(&self, series: &Series) -> Result<()> {
         let all = Vec::from_iter(series.manifests.keys().rev().copied());
-        self.delete(series, &all)
+        self.delete(series, &all, u64::MAX)
     }
 
-    fn delete(&self, series: &Series, ids: &[BackupId]) -> Result<()> {
+    /// Also deletes the pieces that have no manifest, up to `last_number`.
+    fn delete(&self, series: &Series, ids: &[BackupId], last_number: u64) -> Result<()> {
         self.runtime.block_on(async {
             for &id in ids {
                 self.bucket.delete([manifest_name(&series.key, id)]).await?;
             }
             for id in self.ids_in("pieces", &series.key).await? {
                 let is_kept = series.manifests.contains_key(&id) && !ids.contains(&id);
-                // A back-up that is still running has a higher number, or has been overtaken.
-                if !is_kept && id.number <= series.highest_number() {
+                if !is_kept && id.number <= last_number {
                     let directory = pieces::directory(&series.key, id);
                     let pieces = self.bucket.children(&directory).await?.into_iter();
-                    (self.bucket.delete(pieces.map(|it| format!("{directory}/{it}")))).await?;
+                    (self
+                        .bucket
+                        .delete(pieces.map(|it| format!("{directory}/{it}"))))
+                    .await?;
                 }
             }
             Ok(())

@@ -31,7 +31,8 @@ impl Secret {
         hex::encode(&self.derive("stonework back-up name 1", text)[..16])
     }
 
-    pub(crate) fn seal(&self, name: &str, mut data: Vec<u8>) -> Vec<u8> {
+    /// Encrypts and authenticates the object of this name.
+    pub fn seal(&self, name: &str, mut data: Vec<u8>) -> Vec<u8> {
         let nonce: [u8; NONCE_LEN] = rand::random();
         self.key_of(name)
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut data)
@@ -41,7 +42,7 @@ impl Secret {
     }
 
     /// `None` unless the object was sealed under this name.
-    pub(crate) fn open(&self, name: &str, mut object: Vec<u8>) -> Option<Vec<u8>> {
+    pub fn open(&self, name: &str, mut object: Vec<u8>) -> Option<Vec<u8>> {
         let (sealed, nonce) = object.split_last_chunk_mut::<NONCE_LEN>()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
         let data = self.key_of(name).open_in_place(nonce, Aad::empty(), sealed);
@@ -65,9 +66,13 @@ impl FromStr for Secret {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let digits = text.replace(|it: char| it.is_whitespace() || "-\u{feff}".contains(it), "");
+        let digits = text.replace(
+            |it: char| it.is_whitespace() || "-\u{feff}".contains(it),
+            "",
+        );
         let mut bytes = [0; 32];
-        hex::decode_to_slice(digits, &mut bytes).map_err(|_| "a secret has 64 hexadecimal digits")?;
+        hex::decode_to_slice(digits, &mut bytes)
+            .map_err(|_| "a secret has 64 hexadecimal digits")?;
         Ok(Self(bytes))
     }
 }

@@ -21,6 +21,14 @@ pub struct Retention {
     pub within_seconds: u64,
 }
 
+impl Retention {
+    /// Keeps every back-up.
+    pub const ALL: Self = Self {
+        last: usize::MAX,
+        within_seconds: 0,
+    };
+}
+
 /// The manifests under one name, as the bucket had them at one moment.
 #[derive(Clone, Debug)]
 pub struct Series {
@@ -68,7 +76,8 @@ impl Series {
         (has_room && chain.len() < MAX_CHAIN_LENGTH).then_some(newest)
     }
 
-    pub(crate) fn highest_number(&self) -> u64 {
+    /// That of the newest back-up, sound or not. It is 0 if there is none.
+    pub fn highest_number(&self) -> u64 {
         (self.manifests.keys().next_back()).map_or(0, |it| it.number)
     }
 

@@ -53,7 +53,9 @@ impl Site {
 
     fn upload(&self, stream: &[u8]) -> Upload {
         let mut upload = self.repository.begin(self.series());
-        stream.chunks(3 << 20).for_each(|it| upload.put(it).unwrap());
+        stream
+            .chunks(3 << 20)
+            .for_each(|it| upload.put(it).unwrap());
         upload.drain().unwrap();
         upload
     }
@@ -241,7 +243,11 @@ fn no_order_of_commands_harms_a_back_up_that_has_succeeded() {
             assert_eq!(series.backups().next_back(), newest, "seed {seed}");
             for backup in series.backups() {
                 let restored = site.restore(backup).ok();
-                assert_eq!(restored.as_ref(), Some(&succeeded[&backup.id].1), "seed {seed}");
+                assert_eq!(
+                    restored.as_ref(),
+                    Some(&succeeded[&backup.id].1),
+                    "seed {seed}"
+                );
             }
         }
     }
@@ -262,5 +268,17 @@ fn the_stored_format_is_pinned() {
     assert_eq!(PIECE_BYTES, 8 << 20);
 }
 #[test]
-fn dump() { let site = Site::new(); site.back_up(b"full", true); site.back_up(b", and more", false);
- std::fs::write("src/objects.txt", String::from_iter(site.objects().iter().map(|(n,o)| format!("{n} {}\n", hex::encode(o))))).unwrap(); }
+fn dump() {
+    let site = Site::new();
+    site.back_up(b"full", true);
+    site.back_up(b", and more", false);
+    std::fs::write(
+        "src/objects.txt",
+        String::from_iter(
+            site.objects()
+                .iter()
+                .map(|(n, o)| format!("{n} {}\n", hex::encode(o))),
+        ),
+    )
+    .unwrap();
+}

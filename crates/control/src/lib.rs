@@ -7,6 +7,7 @@
 
 mod address;
 mod attachment;
+mod backup;
 mod capability;
 mod client;
 mod config;
@@ -39,6 +40,10 @@ mod waiting;
 pub use address::{ManagerAddress, has_port};
 pub use attachment::{
     Attachment, Attachments, FoundAttachment, Proof, Serving, ShutOut, SignedAttachment,
+};
+pub use backup::{
+    BACKUP_SNAPSHOT_PREFIX, BackupCounts, BackupNews, BackupRequest, BackupView, LastBackup,
+    is_backup_snapshot_name,
 };
 pub use capability::Capability;
 pub use client::{Error, ManagerClient};

@@ -46,6 +46,10 @@ pub struct Overview {
     #[borsh(skip)]
     #[serde(skip)]
     pub images: u64,
+    /// How volumes' back-ups stand, which is also only for the metrics.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub backups: crate::BackupCounts,
     /// The room of the manager's database, which is also only for the metrics.
     #[borsh(skip)]
     #[serde(skip)]

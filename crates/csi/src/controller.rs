@@ -64,6 +64,11 @@ fn is_for_clone(snapshot: &str) -> bool {
     snapshot.starts_with("for-clone-")
 }
 
+/// Whether Stonework has taken the snapshot for its own use.
+fn is_internal(snapshot: &str) -> bool {
+    is_for_clone(snapshot) || snapshot.starts_with("for-backup-")
+}
+
 /// A new volume's settings, from a storage class's parameters.
 fn template(parameters: &HashMap<String, String>) -> Result<NewVolume> {
     let mut volume = NewVolume::default();
@@ -404,7 +409,7 @@ impl Controller {
     fn snapshots_of(&self, volume: &str) -> Result<Vec<model::Snapshot>> {
         let all = found(self.api.list(&format!("/volumes/{volume}/snapshots")))?;
         let mut all: Vec<model::Snapshot> = all.unwrap_or_default();
-        all.retain(|it| !is_for_clone(&it.name));
+        all.retain(|it| !is_internal(&it.name));
         Ok(all)
     }
 
@@ -421,7 +426,7 @@ impl Controller {
         request: CreateSnapshotRequest,
     ) -> Result<CreateSnapshotResponse> {
         let name = names::adopt(&request.name)?;
-        if is_for_clone(&name) {
+        if is_internal(&name) {
             return Err(Status::invalid_argument(format!(
                 "the name {name} is reserved"
             )));

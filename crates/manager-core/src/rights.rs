@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, Reply, Request, Response, Stamp};
 use stonework_control::{
-    Allowance, BearerRequest, Cause, NodeView, Placement, Refusal, RefusalKind, Role, Scope,
-    Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, TrashRequest, VolumeView,
-    tenant_of,
+    Allowance, BackupRequest, BackupView, BearerRequest, Cause, NodeView, Placement, Refusal,
+    RefusalKind, Role, Scope, Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest,
+    TrashRequest, VolumeView, is_backup_snapshot_name, tenant_of,
 };
 use stonework_map::{Limits, VolumeId};
 use stonework_mutant::mutant;
@@ -286,6 +286,7 @@ impl TenantRights<'_> {
             ShowVolume { name }
             | DeleteVolume { name, force: _ }
             | PurgeVolume { name, force: _ }
+            | Backups(BackupRequest::Show { volume: name })
             | FlattenVolume { name, cancel: _ }
             | ReconnectClients { name }
             | CheckSettings {
@@ -477,6 +478,12 @@ impl TenantRights<'_> {
         let mut added_bytes = 0u64;
         for name in names {
             let volume = self.find_own(&name.volume)?;
+            // Those count against no quota.
+            if is_backup_snapshot_name(&name.snapshot) {
+                return Err(forbidden(
+                    "only a back-up may take a snapshot of such a name",
+                ));
+            }
             if (self
                 .registry
                 .snapshot_named(volume.record.id, &name.snapshot))
@@ -531,6 +538,13 @@ fn screen_reply(scope: &Scope, reply: Reply) -> Response {
             Reply::Volumes(views.into_iter().map(volume).collect())
         }
         Reply::Nodes(views) => Reply::Nodes(views.into_iter().map(node).collect()),
+        // The reason may name the bucket.
+        Reply::Backups(views) => {
+            Reply::Backups(Vec::from_iter(views.into_iter().map(|it| BackupView {
+                failure: it.failure.map(|_| "ask an admin".into()),
+                ..it
+            })))
+        }
         // Each of these is only about what its request has named.
         Reply::Done
         | Reply::Number(_)

@@ -42,6 +42,7 @@ enum Role {
     Manager,
     Server,
     Gateway,
+    Backup,
     /// Or a library client
     #[value(alias = "client")]
     Admin,
@@ -98,6 +99,8 @@ impl Role {
         let has = |keys: &[&str]| keys.iter().any(|&key| table.contains_key(key));
         Ok(if has(&["admins", "web", "etcd"]) {
             Self::Manager
+        } else if has(&["bucket", "secret_file"]) {
+            Self::Backup
         } else if has(&["data_dir", "mount_point", "advertise", "store", "limits"]) {
             Self::Server
         } else if table
@@ -115,6 +118,7 @@ impl Role {
             Self::Manager => "a manager",
             Self::Server => "a server",
             Self::Gateway => "a gateway",
+            Self::Backup => "the back-up service",
             Self::Admin => "an admin or a library client",
         }
     }
@@ -136,6 +140,11 @@ impl Role {
                 let config = stonework_gateway::Config::load(file)?;
                 config.check()?;
                 (serde_json::to_value(&config)?, config.key_file)
+            }
+            Self::Backup => {
+                let settings = crate::backup::Settings::load(file)?;
+                settings.bucket()?;
+                return Ok(serde_json::to_value(&settings)?);
             }
             Self::Admin => {
                 let config = NodeConfig::load(file)?;

@@ -11,6 +11,7 @@ compile_error!(
 );
 
 mod admin;
+mod backup;
 mod clones;
 mod cluster;
 mod config;
@@ -87,6 +88,9 @@ enum Command {
     Image(public_images::Arguments),
     /// List, restore and purge deleted volumes
     Trash(trash::Arguments),
+    /// Back volumes up to an S3 bucket, and restore them
+    #[command(after_help = NAME_AND_ID)]
+    Backup(backup::Arguments),
     /// Set the quotas of tenants, which manage their own volumes through the HTTP API
     Tenant(tenant::Arguments<tenant::TenantCommand>),
     /// Make, list and revoke tokens for the HTTP API
@@ -135,6 +139,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     let has_other_output = match &command {
         Command::Manager(arguments) => arguments.runs_node(),
         Command::Server(arguments) => arguments.runs_node(),
+        Command::Backup(arguments) => arguments.runs_service(),
         command => matches!(command, Command::Gateway(_) | Command::Top(_)),
     };
     if !has_other_output {
@@ -151,6 +156,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Snap(arguments) => snap::run(arguments),
         Command::Image(arguments) => public_images::run(arguments),
         Command::Trash(arguments) => trash::run(arguments),
+        Command::Backup(arguments) => backup::run(arguments),
         Command::Tenant(arguments) => tenant::run(arguments),
         Command::ApiToken(arguments) => tenant::run_token(arguments),
         Command::Status(arguments) => status::run(arguments),

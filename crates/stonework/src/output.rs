@@ -124,7 +124,7 @@ pub fn error(error: &anyhow::Error) {
     let _ = writeln!(io::stderr(), "error: {}", describe(error));
 }
 
-fn describe(error: &anyhow::Error) -> String {
+pub fn describe(error: &anyhow::Error) -> String {
     let mut causes = Vec::<String>::new();
     let mut hints = String::new();
     for cause in error.chain() {

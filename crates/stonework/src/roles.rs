@@ -96,7 +96,7 @@ fn start_successor(config: &Path) -> Result<()> {
 
 /// Sets up the process's log, limits and signals for a node. Returns the flag that tells the node
 /// to stop.
-fn prepare() -> Result<Arc<AtomicBool>> {
+pub fn prepare() -> Result<Arc<AtomicBool>> {
     logs::start()?;
     if let Err(error) = stonework_net::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files, which bounds connections");

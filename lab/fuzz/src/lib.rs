@@ -3,6 +3,7 @@
 //! `fuzz/` runs them under libFuzzer, which needs a nightly compiler. This crate's tests run each on a
 //! fixed number of mutated seeds, and on every input that once found a bug. A target fails by panicking.
 
+mod backup;
 mod frames;
 mod live;
 mod manager;
@@ -19,7 +20,7 @@ mod tls;
 pub use target::Target;
 
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     messages::WIRE,
     messages::CONTROL,
     seals::SEALS,
@@ -51,6 +52,11 @@ pub const TARGETS: [Target; 14] = [
         name: "rbd_diff",
         run: rbd_diff::run,
         seeds: rbd_diff::seeds,
+    },
+    Target {
+        name: "backup",
+        run: backup::run,
+        seeds: backup::seeds,
     },
     Target {
         name: "live",

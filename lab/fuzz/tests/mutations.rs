@@ -71,6 +71,11 @@ fn probe() {
 }
 
 #[test]
+fn backup() {
+    survives("backup", 20_000);
+}
+
+#[test]
 fn rbd_diff() {
     survives("rbd_diff", 100_000);
 }

@@ -6,6 +6,7 @@
 //! and says that. The manager refuses it if what it concerns has changed since. A petition names the
 //! state that it follows by itself.
 
+mod backups;
 mod cluster;
 mod membership;
 mod nodes;

@@ -13,8 +13,8 @@ use crate::recovery::{self};
 use crate::registry::{Event, Target};
 use crate::requests::idempotency::{self, Subject};
 use crate::requests::{
-    attachments, clones, keys, maintenance, nodes, reconnection, repeats, salvage, servers,
-    snapshots, tenancy, tokens, trash, volumes,
+    attachments, backups, clones, keys, maintenance, nodes, reconnection, repeats, salvage,
+    servers, snapshots, tenancy, tokens, trash, volumes,
 };
 use crate::small_disks;
 
@@ -199,6 +199,9 @@ impl Manager {
                     None => volumes::delete(registry, &name, force, None),
                 };
                 return id.map(|id| Reply::Number(id.0));
+            }
+            Backups(request) => {
+                return backups::apply(registry, request, self.wall_clock.as_secs());
             }
             Trash(TrashRequest::List { tenant, after }) => {
                 let page = trash::list(registry, (tenant, after), planner.settings.trash);

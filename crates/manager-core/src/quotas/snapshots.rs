@@ -86,7 +86,9 @@ pub(super) fn delete_temporary(registry: &mut Registry, volume: VolumeId) {
     let Some(entry) = registry.volumes.get(&volume).filter(|it| !it.is_deleted) else {
         return;
     };
-    let temporary = (entry.record.snapshots()).filter(|it| is_temporary_snapshot_name(&it.name));
+    let temporary = (entry.record.snapshots()).filter(|it| {
+        is_temporary_snapshot_name(&it.name) || stonework_control::is_backup_snapshot_name(&it.name)
+    });
     for id in Vec::from_iter(temporary.filter_map(|it| registry.snapshot_named(volume, &it.name))) {
         let snapshot = registry.subject_name(volume, Some(id));
         tracing::warn!(

@@ -12,6 +12,7 @@
 
 mod applied;
 mod attachments;
+mod backups;
 mod barriers;
 mod checksum;
 mod clones;

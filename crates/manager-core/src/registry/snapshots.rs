@@ -112,13 +112,14 @@ impl Registry {
         }
     }
 
-    /// Drops what is noted of the snapshots that the volume's new entry lacks.
+    /// Drops what is noted of the snapshots that the volume's new entry lacks, and of a deleted volume's back-ups.
     pub(super) fn prune_notes(&mut self, id: VolumeId) {
         let (entry, all) = (
             &self.state.volumes[&id],
             (id, PinId(0))..=(id, PinId(u64::MAX)),
         );
         let is_taken = |&(_, pin): &(VolumeId, PinId)| entry.record.snapshot(pin).is_some();
+        (self.state.backups).retain_in(id..=id, |_| !entry.is_deleted);
         self.state.origins.retain_in(all.clone(), is_taken);
         (self.state.images).retain_in(all.clone(), |it| is_taken(it) && !entry.is_deleted);
         (self.state.snapshot_sets).retain_in(all, |it| {

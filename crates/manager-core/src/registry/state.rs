@@ -658,6 +658,8 @@ pub struct State {
     pub(crate) snapshot_sets: Table<(VolumeId, PinId), PinId>,
     /// The snapshots that any tenant may clone.
     pub(crate) images: Table<(VolumeId, PinId), ()>,
+    /// Only of volumes that are not deleted.
+    pub(crate) backups: Table<VolumeId, super::backups::BackupNotes>,
     /// The groups whose records [may be old](super::frozen).
     pub(crate) frozen_groups: Table<GroupId, Freeze>,
     /// The servers that have come with blank disks while any group was frozen.
@@ -730,6 +732,7 @@ impl State {
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
             origins: Table::load(b'O', rows)?,
             images: Table::load(b'P', rows)?,
+            backups: Table::load(b'K', rows)?,
             snapshot_sets: Table::load(b'S', rows)?,
             frozen_groups: Table::load(b'F', rows)?,
             blank_arrivals: Table::load(b'B', rows)?,
@@ -757,6 +760,7 @@ impl State {
         self.unlogged_acts.take_changes(&mut changes);
         self.origins.take_changes(&mut changes);
         self.images.take_changes(&mut changes);
+        self.backups.take_changes(&mut changes);
         self.snapshot_sets.take_changes(&mut changes);
         self.frozen_groups.take_changes(&mut changes);
         self.blank_arrivals.take_changes(&mut changes);

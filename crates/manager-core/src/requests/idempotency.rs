@@ -10,7 +10,7 @@
 //! made, and is refused if a later one has a [`Target`] in common with it.
 
 use stonework_control::message::{AdminRequest, Stamp};
-use stonework_control::{Refusal, RefusalKind, SnapshotName, TrashRequest};
+use stonework_control::{BackupRequest, Refusal, RefusalKind, SnapshotName, TrashRequest};
 
 use super::attachments;
 use crate::names;
@@ -65,6 +65,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         | AdminRequest::Rename { .. }
         | AdminRequest::Tenancy(_)
         | AdminRequest::Trash(TrashRequest::Purge(_))
+        | AdminRequest::Backups(BackupRequest::Ask { .. })
         | AdminRequest::SetRebuildRate { .. } => Subject::Nothing,
         _ => return None,
     })
@@ -158,6 +159,9 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
             vec![Target::Tenancy(format!("token {name}"))]
         }
         Trash(TrashRequest::Restore { id, name }) => vec![volume_named(name), Target::Id(id.0)],
+        Backups(BackupRequest::Ask { volume }) => {
+            vec![Target::Volume(format!("back-up of {volume}"))]
+        }
         Trash(TrashRequest::Purge(id)) => vec![Target::Id(id.0)],
         SetRebuildRate { .. } => vec![Target::RebuildRate],
         Resume { .. } => vec![Target::Everything],
@@ -182,6 +186,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | SelectVolumes { .. }
         | SelectHealth(_)
         | Tenancy(ListImages { .. })
+        | Backups(_)
         | Trash(TrashRequest::List { .. } | TrashRequest::Show(_))
         | ShowNode { .. }
         | CheckChange(_) => Vec::new(),

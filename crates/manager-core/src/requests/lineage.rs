@@ -64,7 +64,9 @@ pub(super) fn make_way_for_snapshot(
     };
 
     // These last as long as one command, and nobody restores them.
-    let is_fleeting = is_temporary_snapshot_name(snapshot) || is_unfinished_import(snapshot);
+    let is_fleeting = is_temporary_snapshot_name(snapshot)
+        || stonework_control::is_backup_snapshot_name(snapshot)
+        || is_unfinished_import(snapshot);
     let depth = if is_fleeting { 0 } else { depth(registry, id) };
     if depth >= FLATTENING_DEPTH {
         flatten(registry, id);

@@ -6,6 +6,7 @@
 //! or of who may call it. So another way to reach the manager can use the same handlers.
 
 pub(crate) mod attachments;
+pub(crate) mod backups;
 pub(crate) mod clones;
 pub(crate) mod idempotency;
 mod images;

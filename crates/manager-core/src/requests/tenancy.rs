@@ -184,6 +184,9 @@ pub(crate) fn charge(registry: &Registry, name: &str, added: Option<&VolumeEntry
             .chain(added),
     );
 
+    let is_chosen = |snapshot: &str| {
+        !snapshot.is_empty() && !stonework_control::is_backup_snapshot_name(snapshot)
+    };
     let ancestors = own.iter().flat_map(|it| it.record.ancestors());
     let inherited = BTreeSet::from_iter(ancestors.map(|it| (it.volume, it.pin)));
     let sources = inherited.iter().map(|&(volume, _)| volume);
@@ -196,7 +199,7 @@ pub(crate) fn charge(registry: &Registry, name: &str, added: Option<&VolumeEntry
             let is_trashed = registry.trash().contains(&volume.id)
                 && added.is_none_or(|it| it.record.id != volume.id);
             inherited.contains(&(volume.id, pin.id))
-                || !is_trashed && (!pin.name.is_empty() || volume.is_fork(pin))
+                || !is_trashed && (is_chosen(&pin.name) || volume.is_fork(pin))
         })
         .map(|(_, pin)| pin.size_bytes);
     let unpinned = own

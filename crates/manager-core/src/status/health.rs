@@ -27,6 +27,7 @@ use crate::liveness::{Liveness, ServerLiveness};
 use crate::planner::{awaits_maintenance, joiner, rebuild_warning};
 use crate::records::Records;
 use crate::registry::{Intent, Registry, log_members, members};
+use crate::requests::backups;
 use crate::{names, quotas, small_disks};
 
 /// The longest list in a status.
@@ -97,6 +98,7 @@ impl<'a> HealthReport<'a> {
             database_space: self.views.database_space,
             held_volumes: self.registry.open_sets().values().flatten().count() as u64,
             images: self.registry.images.len() as u64,
+            backups: backups::counts(self.registry, self.views.wall_clock.as_secs()),
             volumes_with_losses: self.losses().count() as u64,
             busiest: self.loads.busiest(),
             history: self.loads.history(),
@@ -244,6 +246,10 @@ impl<'a> HealthReport<'a> {
         );
         notes.splice(..0, self.views.shortages().take(MAX_LISTED));
         notes.extend(self.views.maintenance());
+        notes.extend(backups::trouble(
+            self.registry,
+            self.views.wall_clock.as_secs(),
+        ));
         let (suspects, remarks) = self.suspects.summary(self.registry, self.liveness.now());
         notes.extend(remarks);
         notes.splice(..0, self.losses());

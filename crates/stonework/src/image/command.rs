@@ -162,10 +162,10 @@ fn is_stdout(image: &Path) -> bool {
 
 /// Runs a copy with a progress bar. The first signal interrupts the copy and lets it clean up, and
 /// a second ends the process at once.
-fn with_monitor(
+pub(crate) fn with_monitor<T>(
     meant: Option<VolumeView>,
-    copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>,
-) -> Result<CopyProgress> {
+    copy: impl FnOnce(CopyMonitor) -> Result<T>,
+) -> Result<T> {
     let interrupted = flag_on_first(&[Signal::INT, Signal::TERM, Signal::HUP])?;
     let mut bar = Progress::new();
     let started = Instant::now();

@@ -34,7 +34,7 @@ impl ExportDiff {
     /// Returns once the file is durable.
     pub(super) fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let name = self.name.to_string();
-        let (sink, partial_file) = Sink::open(&self.file, None, self.overwrite)?;
+        let (mut sink, partial_file) = Sink::open(&self.file, None, self.overwrite)?;
         let mut attachment = EphemeralAttachment::begin(config, "export-")?;
         attachment.attach(&name, Access::ReadOnly, false, &monitor)?;
         let volume = attachment.open(&name, &monitor)?;
@@ -51,7 +51,10 @@ impl ExportDiff {
             size_bytes: volume.size_bytes(),
         };
         let copied = monitor.watch(volume, Some(header.size_bytes), move |volume, counters| {
-            copy(volume, since, (&header, &origin), sink, counters)
+            const FAILURE: &str = "cannot write the difference";
+            let put = |bytes: &[u8]| sink.put(bytes).context(FAILURE);
+            write_difference(volume, since, (&header, &origin), put, counters)?;
+            sink.finish().context(FAILURE)
         });
         let copied = copied.map_err(|error| match error.downcast_ref() {
             Some(Error::Refused) => {
@@ -100,36 +103,37 @@ impl ExportDiff {
     }
 }
 
-fn copy(
+/// Gives `output` the stream of what has changed since an older snapshot, or else of all the volume's data.
+pub(crate) fn write_difference(
     volume: &Volume,
     since: Option<PinId>,
     (header, origin): (&Header, &Origin),
-    mut sink: Sink,
+    mut output: impl FnMut(&[u8]) -> Result<()>,
     counters: &ProgressCounters,
 ) -> Result<()> {
-    const FAILURE: &str = "cannot write the difference";
     let mut checksum = Checksum::default();
     let mut put = |bytes: &[u8]| {
         checksum.add(bytes);
-        sink.put(bytes)
+        output(bytes)
     };
-    put(&header.encode()).context(FAILURE)?;
+    put(&header.encode())?;
     let runs = |offset| match since {
         Some(since) => volume.difference(offset, header.size_bytes - offset, since),
         None => parts::data_runs(volume, offset..header.size_bytes, Difference::Unchanged),
     };
-    parts::read_in_order(volume, header.size_bytes, counters, runs, |offset, part| {
-        let saved = match part {
+    parts::read_in_order(
+        volume,
+        header.size_bytes,
+        counters,
+        runs,
+        |offset, part| match part {
             Part::Zeros(length) => put(&Record::Zero(offset..offset + length).encode()),
             Part::Data(data) => {
                 let record = Record::Write(offset..offset + data.len() as u64);
                 put(&record.encode()).and_then(|()| put(&data))
             }
-        };
-        saved.context(FAILURE)
-    })?;
+        },
+    )?;
     // One write takes all of this, since a program of Ceph's closes its pipe after the first byte.
-    sink.put(&checksum.into_end(origin))
-        .and_then(|()| sink.finish())
-        .context(FAILURE)
+    output(&checksum.into_end(origin))
 }

@@ -5,6 +5,7 @@
 //! image never passes for that volume. One that exists already is [marked](super::unfinished) meanwhile.
 
 use std::collections::VecDeque;
+use std::io::Read;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -75,6 +76,8 @@ enum Image {
     Raw(Source),
     /// From `rbd export --export-format 2`.
     Ceph(Box<Stream>),
+    /// Differences that follow each other, the first from an empty disk.
+    Chain(Vec<Box<dyn Read + Send>>),
 }
 
 impl Import {
@@ -127,14 +130,13 @@ impl Import {
             Err(error) => return Err(error.into()),
             Ok(_) => {
                 let message = format!("a volume named {name} already exists");
-                bail!(
-                    Refusal::new(RefusalKind::Exists, message)
-                        .hint("choose another name, or leave --create out")
-                )
+                bail!(Refusal::new(RefusalKind::Exists, message).hint(
+                    "choose another name; an import can also write into it, without --create"
+                ))
             }
         }
         let spec = VolumeSpec {
-            name: match name.starts_with(UNFINISHED) {
+            name: match is_unfinished_name(name) {
                 true => name.clone(),
                 false => unfinished_name(name),
             },
@@ -182,6 +184,22 @@ impl Import {
 }
 
 impl OpenedImport {
+    /// Makes a new volume of a back-up's differences.
+    pub fn of_chain(name: String, volume: NewVolume, streams: Vec<Box<dyn Read + Send>>) -> Self {
+        Self {
+            size_bytes: volume.size_bytes,
+            image: Image::Chain(streams),
+            import: Import {
+                volume: name,
+                image: PathBuf::new(),
+                create: Some(volume),
+                overwrite: false,
+                force: false,
+                raw: false,
+            },
+        }
+    }
+
     /// Returns once all is durable, and the volume is detached again.
     pub fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let mut admin = config.client()?;
@@ -258,6 +276,11 @@ impl OpenedImport {
         let copy = move |volume: &Volume, counters: &ProgressCounters| match self.image {
             Image::Raw(source) => copy_raw(source, volume, counters),
             Image::Ceph(stream) => copy_differences(*stream, volume, counters),
+            Image::Chain(streams) => streams.into_iter().try_for_each(|stream| {
+                const UNREADABLE: &str = "cannot read the back-up";
+                let mut stream = Stream::new(stream).context(UNREADABLE)?;
+                apply(&mut stream, UNREADABLE, volume, counters)
+            }),
         };
         Ok(monitor.watch(volume, self.size_bytes, copy)?.0)
     }
@@ -267,6 +290,11 @@ impl OpenedImport {
 pub fn unfinished_name(name: &str) -> String {
     let (name, nonce) = (name.replace(TENANT_SEPARATOR, "-"), rand::random::<u32>());
     format!("{UNFINISHED}{name:.MAX_NAME_PART_CHARS$}-{nonce:08x}")
+}
+
+/// Whether an import is writing the volume, or was killed while it did.
+pub fn is_unfinished_name(name: &str) -> bool {
+    name.starts_with(UNFINISHED)
 }
 
 /// Gives the whole volume its name. A manager that is away is waited for, since the copy may have taken hours.

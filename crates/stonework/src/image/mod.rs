@@ -21,10 +21,14 @@ mod unfinished;
 
 use std::ops::Range;
 
+pub(crate) use attachment::{CopyMonitor, EphemeralAttachment, ProgressCounters};
+pub(crate) use command::with_monitor;
 pub use command::{ExportArguments, ImportArguments, export, export_diff, import, import_diff};
 pub use export_diff::ExportDiff;
-pub use import::unfinished_name;
+pub(crate) use export_diff::write_difference;
+pub use import::{NewVolume, OpenedImport, is_unfinished_name, unfinished_name};
 pub use import_diff::ImportDiff;
+pub(crate) use origin::identity;
 
 /// The size of one request, which is a whole number of blocks at every block size.
 const CHUNK_BYTES: u64 = 1 << 20;

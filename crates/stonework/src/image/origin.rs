@@ -28,7 +28,7 @@ pub(super) fn find_snapshot(
 }
 
 /// What a snapshot and all its copies have in common, and no other snapshot has.
-pub(super) fn identity(manager: &PublicKey, snapshot: &SnapshotView) -> [u8; 32] {
+pub(crate) fn identity(manager: &PublicKey, snapshot: &SnapshotView) -> [u8; 32] {
     if let SnapshotSource::CopyOf(identity) = snapshot.origin.source {
         return identity;
     }

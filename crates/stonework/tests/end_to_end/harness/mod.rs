@@ -7,6 +7,7 @@ mod cluster;
 mod command;
 mod etcd;
 mod load;
+mod s3;
 mod site;
 
 use std::io;
@@ -18,6 +19,7 @@ pub use cluster::TestCluster;
 pub use command::{Background, Run, binary, stonework, tool};
 pub use etcd::{MANAGERS, MEMBERS};
 pub use load::Load;
+pub use s3::S3;
 pub use site::Site;
 pub use stonework_lab_harness::{Disk, MIB, Region};
 

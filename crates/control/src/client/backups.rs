@@ -1,0 +1,27 @@
+//! An admin's calls about volumes' back-ups.
+
+use stonework_map::VolumeId;
+
+use super::{Error, ManagerClient, all_pages, reply};
+use crate::message::{BadMessage, Reply};
+use crate::{BackupNews, BackupRequest, BackupView};
+
+/// For admins: back-ups.
+impl ManagerClient {
+    /// The volumes whose back-ups the manager has heard of, by id.
+    pub fn list_backups(&mut self, only_requested: bool) -> Result<Vec<BackupView>, Error> {
+        all_pages(|last: Option<&BackupView>| {
+            let request = BackupRequest::List {
+                after: last.map(|it| it.id),
+                only_requested,
+            };
+            reply!(self.admin(request.into()), Backups)
+        })
+    }
+
+    /// It does nothing if the volume has been deleted.
+    pub fn note_backup(&mut self, volume: VolumeId, news: BackupNews) -> Result<(), Error> {
+        self.admin(BackupRequest::Note { volume, news }.into())
+            .map(drop)
+    }
+}

@@ -1,0 +1,246 @@
+//! `stonework backup`: volumes' back-ups in an S3 bucket. The bucket's format is `stonework-backup`'s.
+
+mod listing;
+mod restore;
+mod service;
+mod settings;
+mod take;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use stonework_backup::{Error, Repository, Secret};
+use stonework_control::{Size, create_file};
+use stonework_map::Code;
+
+use self::listing::Listed;
+use self::service::Service;
+pub use self::settings::Settings;
+use self::take::Backup;
+use crate::admin::Admin;
+use crate::image::with_monitor;
+use crate::output::say;
+use crate::prompt::Prompt;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The file that names the bucket, its secret and the schedule
+    #[arg(
+        long,
+        env = "STONEWORK_BACKUP_CONFIG",
+        value_name = "FILE",
+        default_value = "/etc/stonework/backup.toml",
+        global = true,
+        display_order = 99
+    )]
+    backup_config: PathBuf,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make the secret, unless its file exists, and prepare the bucket
+    Init,
+    /// Back a volume up now, and prune its older back-ups. The guest carries on
+    Create {
+        /// The volume
+        volume: String,
+        /// Store all its data, and not only what has changed since its last back-up
+        #[arg(long)]
+        full: bool,
+    },
+    /// Back volumes up by the schedule and for the API, until SIGTERM
+    Serve,
+    /// Show what the manager knows of each volume's back-ups
+    Status,
+    /// List the back-ups in the bucket. This needs no cluster
+    #[command(visible_alias = "ls")]
+    List {
+        /// Only those under this volume's name
+        volume: Option<String>,
+    },
+    /// Read a back-up to its end, and check it. This needs no cluster
+    Verify(Choice),
+    /// Make a new volume of a back-up
+    Restore {
+        #[command(flatten)]
+        choice: Choice,
+        /// The new volume's name [default: the old one's]
+        #[arg(long = "as", value_name = "NAME")]
+        new_name: Option<String>,
+        /// The new volume's erasure code [default: as for `volume create`]
+        #[arg(long)]
+        code: Option<Code>,
+    },
+    /// Delete the back-ups that the schedule no longer keeps. This needs no cluster
+    Prune {
+        /// Only those under this volume's name
+        volume: Option<String>,
+    },
+    /// Delete all back-ups under a volume's name, for good. This needs no cluster
+    #[command(visible_alias = "rm")]
+    Delete {
+        /// The name
+        volume: String,
+        #[command(flatten)]
+        prompt: Prompt,
+    },
+}
+
+#[derive(Args)]
+struct Choice {
+    /// The name that the volume had
+    volume: String,
+    /// The back-up's number [default: the newest]
+    #[arg(long)]
+    number: Option<u64>,
+}
+
+impl Arguments {
+    pub fn runs_service(&self) -> bool {
+        matches!(self.command, Command::Serve)
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let admin = &arguments.admin;
+    let settings = || Settings::load(&arguments.backup_config);
+    match arguments.command {
+        Command::Init => init(admin, &settings()?),
+        Command::Create { volume, full } => create(admin, &settings()?, volume, full),
+        Command::Serve => {
+            let (is_stopping, settings) = (crate::roles::prepare()?, settings()?);
+            let service = Service {
+                config: &admin.load()?,
+                settings: &settings,
+                repository: &settings.open()?,
+                is_stopping: &is_stopping,
+            };
+            service.run()
+        }
+        Command::Status => listing::status(admin),
+        Command::List { volume } => {
+            listing::list(admin, &listing::series(&settings()?.open()?, volume)?)
+        }
+        Command::Verify(choice) => verify(admin, &settings()?.open()?, choice),
+        Command::Restore {
+            choice,
+            new_name,
+            code,
+        } => restore(admin, &settings()?.open()?, choice, new_name, code),
+        Command::Prune { volume } => prune(admin, &settings()?, volume),
+        Command::Delete { volume, prompt } => delete(admin, &settings()?.open()?, &volume, &prompt),
+    }
+}
+
+fn init(admin: &Admin, settings: &Settings) -> Result<()> {
+    let path = &settings.secret_file;
+    if !path.try_exists()? {
+        let secret = Secret::generate();
+        match Repository::open(settings.bucket_with(secret.clone())?) {
+            Err(Error::NotPrepared) => {}
+            opened => {
+                drop(opened.with_context(|| format!("no secret was made in {}", path.display()))?)
+            }
+        }
+        (create_file(path, secret.to_text().as_bytes(), 0o600))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+
+    Repository::prepare(settings.bucket()?)?;
+    admin.print(&json!({ "secret_file": path.display().to_string() }), |_| {
+        say!(
+            "the bucket is ready\nkeep a copy of {} at another site: nothing can be restored without it",
+            path.display()
+        )
+    })
+}
+
+fn create(admin: &Admin, settings: &Settings, mut name: String, is_full: bool) -> Result<()> {
+    let mut manager = admin.connect()?;
+    crate::subject::keep_to(&mut manager, &mut name)?;
+    stonework_control::name::check_volume(&name)?;
+    let backup = Backup {
+        volume: &manager.show_volume(&name)?,
+        config: &admin.load()?,
+        repository: &settings.open()?,
+        is_full,
+        retention: settings.retention_of(&name),
+    };
+
+    let manifest = with_monitor(Some(backup.volume.clone()), |mut it| backup.run(&mut it))?;
+    admin.print(&Listed::new(&manifest, true), |it| {
+        let stored = Size(it.stored_bytes).rounded();
+        say!(
+            "made back-up {} of {name}: {}, {stored}",
+            it.number,
+            it.kind()
+        )
+    })
+}
+
+fn verify(admin: &Admin, repository: &Repository, Choice { volume, number }: Choice) -> Result<()> {
+    let series = repository.series(&volume)?;
+    let backup = restore::find(&series, &volume, number)?;
+    let read = Size(restore::verify(repository, &series, backup)?).rounded();
+    admin.print(&Listed::new(backup, true), |it| {
+        say!(
+            "back-up {} of {volume}, of {}, is whole: {read} checked",
+            it.number,
+            it.time()
+        )
+    })
+}
+
+fn restore(
+    admin: &Admin,
+    repository: &Repository,
+    Choice { volume, number }: Choice,
+    new_name: Option<String>,
+    code: Option<Code>,
+) -> Result<()> {
+    let series = repository.series(&volume)?;
+    let backup = restore::find(&series, &volume, number)?;
+    let (config, name) = (admin.load()?, new_name.unwrap_or(volume));
+    let import = restore::import_of(repository, (&series, backup), name.clone(), code)?;
+
+    with_monitor(None, |monitor| import.run(&config, monitor))?;
+    admin.print(&Listed::new(backup, true), |it| {
+        say!(
+            "restored back-up {} of {}, of {}, as {name}",
+            it.number,
+            it.volume,
+            it.time()
+        )
+    })
+}
+
+fn prune(admin: &Admin, settings: &Settings, volume: Option<String>) -> Result<()> {
+    let (repository, mut count) = (settings.open()?, 0);
+    for series in listing::series(&repository, volume)? {
+        if let Some(backup) = series.backups().next() {
+            count += repository.prune(&series, settings.retention_of(&backup.disk.name))?;
+        }
+    }
+    admin.print(&json!({ "deleted": count }), |_| {
+        say!("back-ups deleted: {count}")
+    })
+}
+
+fn delete(admin: &Admin, repository: &Repository, volume: &str, prompt: &Prompt) -> Result<()> {
+    let series = repository.series(volume)?;
+    let count = series.backups().count();
+    prompt.confirm(
+        admin,
+        &format!("Destroy all {count} back-ups of {volume} for good?"),
+    )?;
+    repository.delete_all(&series)?;
+    admin.print(&json!({ "deleted": count }), |_| {
+        say!("back-ups deleted: {count}")
+    })
+}

@@ -1,0 +1,210 @@
+//! Back-ups of volumes in a real S3 bucket.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::api;
+use crate::harness::{Background, Disk, MIB, Region, Run, S3, TestCluster, eventually, stonework};
+use crate::seeing::metric;
+
+struct Backups {
+    s3: S3,
+    file: PathBuf,
+}
+
+impl Backups {
+    fn init(cluster: &TestCluster, schedule: &str) -> Self {
+        let (s3, file) = (S3::up(cluster), cluster.path("backup.toml"));
+        let settings = format!(
+            "bucket = 's3://bucket/site/one'\nendpoint = '{}'\naccess_key_id = 'id'\n\
+             secret_access_key = 'key'\nsecret_file = 'backup.secret'\n{schedule}",
+            s3.endpoint
+        );
+        fs::write(&file, settings).unwrap();
+
+        let backups = Self { s3, file };
+        backups.alone("init").succeeds();
+        stonework("config check").arg(&backups.file).succeeds();
+        backups
+    }
+
+    fn with(&self, mut command: Command) -> Command {
+        command.env("NO_PROXY", "127.0.0.1");
+        command.arg("--backup-config").arg(&self.file);
+        command
+    }
+
+    /// A command that has no cluster.
+    fn alone(&self, words: &str) -> Command {
+        self.with(stonework(&format!("backup {words}")))
+    }
+
+    fn at(&self, cluster: &TestCluster, words: &str) -> Command {
+        self.with(cluster.command(&format!("backup {words}")))
+    }
+
+    /// Each back-up's number, and whether it is full.
+    fn list(&self, volume: &str) -> Vec<(u64, bool)> {
+        let listed = self.alone(&format!("list {volume} --json")).json();
+        let entry = |it: &Value| (it["number"].as_u64().unwrap(), it["full"] == true);
+        listed.as_array().unwrap().iter().map(entry).collect()
+    }
+}
+
+fn contents(disk: &mut Disk) -> Vec<Vec<u8>> {
+    let offsets = (0..disk.export().size_bytes).step_by(MIB as usize);
+    offsets
+        .map(|it| disk.read(it, MIB as u32).unwrap())
+        .collect()
+}
+
+fn snapshots(cluster: &TestCluster, volume: &str) -> Vec<String> {
+    let listed = cluster.command(&format!("snap ls {volume} --json")).json();
+    let kept = (listed.as_array().unwrap().iter()).filter(|it| it["state"] != "deleting");
+    kept.map(|it| it["name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_new_cluster_restores_each_back_up_and_a_lying_bucket_is_found_out() {
+    let cluster = TestCluster::up("--servers 6 --size 24M");
+    let backups = Backups::init(&cluster, "");
+    let back_up = || backups.at(&cluster, "create vol0 --json").json();
+
+    let mut disk = cluster.disk();
+    Region::filled(&mut disk, 0..20 * MIB);
+    let first = contents(&mut disk);
+    assert_eq!(back_up()["full"], true);
+
+    disk.write(MIB, &[2; 8192]).unwrap();
+    let second = contents(&mut disk);
+    cluster.kill("server-1").unwrap();
+    let increment = back_up();
+    assert_eq!(increment["full"], false);
+    assert!(
+        increment["stored_bytes"].as_u64() < Some(9000),
+        "{increment}"
+    );
+    cluster.start(&["server-1"]).unwrap();
+
+    // The limit keeps this one from ending before it is killed.
+    cluster.command("volume resize vol0 --size 48M").succeeds();
+    cluster.command("volume limit vol0 --iops 1").succeeds();
+    let mut killed = Background(backups.at(&cluster, "create vol0 --full").spawn().unwrap());
+    eventually("it has begun", || snapshots(&cluster, "vol0").len() == 2);
+    killed.kill();
+    cluster.command("volume limit vol0 --iops off").succeeds();
+
+    drop(disk);
+    let mut disk = cluster.disk();
+    disk.trim(0, 4 * MIB as u32).unwrap();
+    Region::filled(&mut disk, 40 * MIB..41 * MIB);
+    back_up();
+    assert_eq!(backups.list("vol0"), [(1, true), (2, false), (3, false)]);
+    assert_eq!(backups.s3.objects("vol0"), [""; 0]);
+
+    let other = TestCluster::up("--servers 6 --size 4M");
+    let restore = |words: &str, name: &str| {
+        (backups.at(&other, &format!("restore vol0 {words} --as {name}"))).succeeds();
+        (other.command(&format!("volume attach {name} --node gateway-0"))).succeeds();
+        contents(&mut other.open_volume(name))
+    };
+    assert!(restore("--number 1", "first") == first);
+    assert!(restore("--number 2", "second") == second);
+    assert!(restore("", "newest") == contents(&mut disk));
+    backups
+        .at(&other, "restore vol0")
+        .fails_with("already exists");
+    backups
+        .alone("verify vol0 --number 4")
+        .fails_with("no back-up 4");
+
+    backups.alone("verify vol0").succeeds();
+    let piece = backups.s3.objects("/1-").pop().unwrap();
+    let mut lie = backups.s3.curl("PUT", &format!("/{piece}"));
+    lie.args(["--data", "a piece of somebody's choosing"])
+        .succeeds();
+    backups
+        .alone("verify vol0")
+        .fails_with("damaged or replaced");
+    (backups.at(&other, "restore vol0 --as damaged")).fails_with("deleted again");
+    assert!(!other.command("volume list").succeeds().contains("damaged"));
+
+    fs::write(cluster.path("backup.secret"), "0".repeat(64)).unwrap();
+    backups.alone("list").fails_with("the secret is not");
+    fs::remove_file(cluster.path("backup.secret")).unwrap();
+    backups.alone("init").fails_with("no secret was made");
+}
+
+#[test]
+fn the_service_keeps_the_schedule_and_serves_the_api() {
+    let cluster = TestCluster::up(api::FLAGS);
+    let schedule =
+        "schedule = [{ volumes = 'acme:*', keep_last = 1 }, { volumes = 'vol0', every = '2s' }]";
+    let backups = Backups::init(&cluster, schedule);
+    let (admin, acme) = (
+        cluster.api_as("platform --admin"),
+        cluster.tenant("acme", "--quota 8M"),
+    );
+    api::create(&acme, "acme:v", 4).is(201);
+    let mut region = Region::filled(&mut api::open(&cluster, &acme, "acme:v"), 0..4 * MIB);
+
+    let path = "/volumes/acme:v/backups";
+    let state = || acme.ask(&format!("GET {path}")).is(200);
+    acme.ask(&format!("POST {path}")).fails(403, "forbidden");
+    (acme.ask("GET /volumes/vol0/backups")).fails(403, "forbidden");
+    assert_eq!(
+        admin.ask(&format!("POST {path}")).is(202)["requested"],
+        true
+    );
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+
+    let mut service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    eventually("the request is served", || state()["requested"] == false);
+    assert_eq!(state()["last_number"], 1);
+    eventually("vol0 has two", || backups.list("vol0").len() >= 2);
+
+    // The back-up's snapshot leaves the tenant its quota, and the tenant cannot have such a one.
+    (api::snapshot(&acme, "acme:v", "for-backup-0123456789abcdef")).fails(403, "forbidden");
+    let own = snapshots(&cluster, "acme:v").pop().unwrap();
+    api::snapshot(&acme, "acme:v", "mine").is(201);
+
+    // Without its snapshot the next is full, and so the first is pruned.
+    eventually("the snapshot is deleted", || {
+        acme.ask(&format!("DELETE /volumes/acme:v/snapshots/{own}"))
+            .0
+            == 204
+    });
+    admin.send(&format!("POST {path}"), json!(null)).is(202);
+    eventually("the first is pruned", || {
+        backups.list("acme:v") == [(2, true)]
+    });
+
+    service.kill();
+    eventually("vol0 is overdue", || {
+        metric(&cluster.manager(), "cluster_backups_overdue") == 1.0
+    });
+    assert!(
+        cluster
+            .command("status")
+            .succeeds()
+            .contains("vol0 are overdue")
+    );
+    assert!(
+        backups
+            .at(&cluster, "status")
+            .succeeds()
+            .contains("overdue")
+    );
+
+    acme.ask("DELETE /volumes/acme:v?force=true").is(204);
+    backups.at(&cluster, "restore acme:v").succeeds();
+    region.check(&mut api::open(&cluster, &acme, "acme:v"));
+    for volume in ["acme:v", "vol0"] {
+        backups.alone(&format!("delete {volume}")).succeeds();
+    }
+    assert_eq!(backups.s3.objects("manifests/"), [""; 0]);
+}
