@@ -267,18 +267,3 @@ fn the_stored_format_is_pinned() {
     assert_eq!(site.restore(&newest).unwrap(), b"full, and more");
     assert_eq!(PIECE_BYTES, 8 << 20);
 }
-#[test]
-fn dump() {
-    let site = Site::new();
-    site.back_up(b"full", true);
-    site.back_up(b", and more", false);
-    std::fs::write(
-        "src/objects.txt",
-        String::from_iter(
-            site.objects()
-                .iter()
-                .map(|(n, o)| format!("{n} {}\n", hex::encode(o))),
-        ),
-    )
-    .unwrap();
-}

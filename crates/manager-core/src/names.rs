@@ -77,7 +77,7 @@ pub(crate) fn count(number: usize, noun: &str) -> String {
 }
 
 /// The range of the page that follows `name`.
-pub(crate) fn after(name: Option<String>) -> (Bound<String>, Bound<String>) {
+pub(crate) fn after<T>(name: Option<T>) -> (Bound<T>, Bound<T>) {
     (
         name.map_or(Bound::Unbounded, Bound::Excluded),
         Bound::Unbounded,
