@@ -522,3 +522,4 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3683](3683-bursts-public-images-and-each-volumes-latency.md) | Bursts, public images and each volume's latency |
 | [3700](3700-a-busy-files-size-is-pushed-to-the-kernel.md) | A busy claim's size is pushed to the kernel |
 | [3701](3701-the-benchmark-after-the-crew-and-the-loans.md) | The benchmark and the profile after the crew and the loans |
+| [3702](3702-back-ups-are-chains-of-sealed-differences.md) | Back-ups are chains of sealed differences |

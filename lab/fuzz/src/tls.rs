@@ -167,7 +167,8 @@ fn play(input: &[u8], may_move: bool) -> Server {
 
 /// A correct client's part, in which both ends must get all that the other has written.
 fn converse(script: &mut Script, client: &mut ClientConnection, server: &mut Server) {
-    let (mut asked, mut answered, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut asked, mut answered, mut replies) =
+        (Vec::<u8>::new(), Vec::<u8>::new(), Vec::<u8>::new());
     (0..3).for_each(|_| server.exchange(client, usize::MAX, &mut replies));
     for _ in 0..script.below(MAX_STEPS) {
         let bytes = content(script, 40_000);
