@@ -146,7 +146,7 @@ fn mistakes_with_clones_are_explained() {
 }
 
 #[test]
-fn clones_are_refused_before_a_server_has_more_than_it_can_report() {
+fn an_image_has_more_clones_than_one_page_of_a_report_lists() {
     let cluster = TestCluster::up("--servers 6");
     run(
         &cluster,
@@ -156,18 +156,20 @@ fn clones_are_refused_before_a_server_has_more_than_it_can_report() {
         for thread in 0..8 {
             let mut admin = cluster.admin().unwrap();
             scope.spawn(move || {
-                let mut names = (0..2000).map(|number| format!("c{thread}-{number}"));
-                let error = names.find_map(|it| {
-                    admin
-                        .clone_volume("image", "1", &it, Default::default())
-                        .err()
-                });
-                assert_eq!(error.unwrap().code(), "no_room");
+                for name in (0..350).map(|number| format!("c{thread}-{number}")) {
+                    let clone = admin.clone_volume("image", "1", &name, Default::default());
+                    assert!(clone.unwrap().groups.len() >= 8);
+                }
             });
         }
     });
+
+    // Only a link's first report lists them all.
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
     cluster.wait_ok();
-    assert!(cluster.admin().unwrap().status().unwrap().volumes > 1000);
+    let status = cluster.admin().unwrap().status().unwrap();
+    assert_eq!((status.volumes, status.servers.up), (2802, 6));
 }
 
 #[test]
