@@ -14,6 +14,7 @@
 //! | a reader | [`Part::check_leaves`], [`Part::decode`] |
 //! | a member that lacks a part | [`Part::check_image`], [`Part::recover`] |
 
+mod abridged;
 mod code;
 mod descriptor;
 mod entry;
@@ -31,6 +32,7 @@ mod tree;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use abridged::AbridgedProof;
 pub use code::{Code, LogCode, UnknownCode};
 pub use entry::{EntrySeal, Fragment};
 pub use part::{CheckedLeaves, Offer, Part, RecoveredPart, Unusable};

@@ -36,11 +36,22 @@ struct Footer {
 
 /// A proof page that has been checked, or was made here.
 #[derive(Clone)]
-pub(crate) struct ProofPage {
+pub(crate) struct ProofPage<Proof = Bytes> {
     /// It has an allocation of its own, so that the cache keeps nothing else alive.
-    pub proof: Bytes,
+    pub proof: Proof,
     pub rows: u8,
     leaf_checksums: [u32; MAX_PART_ROWS],
+}
+
+impl<Proof> ProofPage<Proof> {
+    /// The same page, with its proof in another form.
+    pub fn with_proof<Other>(&self, proof: Other) -> ProofPage<Other> {
+        ProofPage {
+            proof,
+            rows: self.rows,
+            leaf_checksums: self.leaf_checksums,
+        }
+    }
 }
 
 impl ProofPage {
