@@ -513,6 +513,8 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3562](3562-what-a-request-costs-on-its-host.md) | What a request costs on its host, and five ideas that gained nothing |
 | [3580](3580-a-put-waits-for-one-sync.md) | A Put waits for one sync |
 | [3581](3581-what-the-disk-and-the-loop-add-to-a-request.md) | What the disk and the loop add to a request |
+| [3582](3582-a-crowded-cache-abridges-its-proofs.md) | A crowded cache abridges its proofs |
+| [3583](3583-one-server-takes-2-gb-a-second.md) | One server takes 2 GB a second |
 | [3620](3620-a-trim-of-whole-blocks-waits-for-room.md) | A trim of whole blocks waits for room, and does not fail |
 | [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
 | [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
