@@ -3,14 +3,14 @@
 
 With `late`, the network delays the request of a gateway that has restarted. The gateway gives up after 15 s, asks again,
 and serves the volume. Then the first request arrives. With `lost`, the steward has fenced a holder that was paused
-amid its close, and the response to its reopening is lost. With `late claim`, the request is the one before, by which the
-process claims its attachment.
+amid its close, and the response to its reopening is lost. With `late claim`, the gateway has crashed, and the request is the
+one by which its next process both claims the attachment and opens the volume.
 """
 
 from rig import *
 
 NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
-# Whether the last TLS record is as long as a claim, and as the request to open which follows that.
+# Whether the last TLS record is as long as a claim, and as a request to open.
 is_petition = lambda data: data[-80:-75] == b"\x17\x03\x03\x00\x4b"
 spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
 petitions = []
@@ -77,6 +77,10 @@ with Cluster(gateways=2) as c:
     uri = c.volume(NAME, "16M")
     assert works(uri)
     if mode == "late":
+        if "claim" not in sys.argv:
+            # Only a volume that was released is opened by a request of its own.
+            c.p["g0"].terminate()
+            c.p["g0"].wait()
         c.kill("g0")
         armed.set()
         c.start("g0")
@@ -89,8 +93,8 @@ with Cluster(gateways=2) as c:
     else:
         petitions.clear()
         servers = c.restart_without_quorum("g0")
-        # A gateway that is paused between its claim and its request to open has not opened the volume.
-        c.wait(lambda: len(petitions) >= 2)
+        # The claim opens the volume.
+        c.wait(lambda: petitions)
         c.pause("g0")
         c.resume(*servers)
         Nbd(c.attach(NAME, 1, "--mode", "read-only"), timeout=90).read(0, 4096)

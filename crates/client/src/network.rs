@@ -205,7 +205,7 @@ struct HeldVolume {
     is_refreshing: bool,
     /// Whether the next refresh of a standby is to be its takeover.
     wants_takeover: bool,
-    /// The handle's last claim, whose verdict does not yet fence an earlier opening.
+    /// The handle's last claim, whose verdict may not yet fence an earlier opening.
     claim: Option<PetitionId>,
     _observer: Task<()>,
     release: Option<Task<()>>,
@@ -533,7 +533,7 @@ impl Network {
             };
             match self.volumes.get_mut(&(volume, snapshot)) {
                 Some(held) => {
-                    if let Petition::Claim { .. } = petition {
+                    if let Petition::Claim { .. } | Petition::ClaimAndOpen { .. } = petition {
                         held.claim = Some(id);
                     }
                     send_petition(&self.uplink, &held.attachment, Some(id), petition)
@@ -555,7 +555,11 @@ impl Network {
         if let Some(id) = id {
             self.driver.handle_verdict(id, verdict.clone());
             let claim = self.held(attachment).and_then(|held| held.claim);
-            if claim != Some(id) || verdict.is_err() {
+            let has_opened = |it: &Credentials| {
+                (it.volume.user)
+                    .is_some_and(|user| user.incarnation == it.demands.claim.incarnation)
+            };
+            if claim != Some(id) || verdict.as_ref().map_or(true, has_opened) {
                 attachment.advance(Stage::Petitioned);
             }
         }

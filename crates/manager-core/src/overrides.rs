@@ -23,6 +23,8 @@ pub struct Overrides {
     pub quota: Option<FixedQuota>,
     /// The bytes of records after which a response to a server is full.
     pub page_bytes: Option<usize>,
+    /// The number of volumes by which the timers of commits are set.
+    pub volumes: Option<usize>,
     /// The manager then misses no server, retires no log and sends no steward, until it is
     /// [told to](crate::Intervention).
     pub is_passive: bool,

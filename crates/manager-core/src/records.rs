@@ -835,15 +835,23 @@ impl Parts<'_> {
             Petition::Share if mode != Mode::Sole => {
                 next::share(&volume, mode, || self.placer().idle_plan(&volume)).into()
             }
-            Petition::Claim { incarnation, after } if let Some(own) = ticket.attachment => {
-                self.registry.note_claim(own, incarnation, after);
-                self.admins_change(id).map(|(next, _)| next).into()
+            Petition::Claim { incarnation, after }
+            | Petition::ClaimAndOpen { incarnation, after }
+                if let Some(own) = ticket.attachment =>
+            {
+                let is_new = self.registry.note_claim(own, incarnation, after);
+                let opens = matches!(ticket.petition, Petition::ClaimAndOpen { .. })
+                    && may_open
+                    && (is_new || mutant!(late_claim_opens));
+                let key = ticket.key;
+                self.claim(&volume, opens.then_some(User { key, incarnation }))
             }
             Petition::Refresh
             | Petition::RefreshSnapshot(_)
             | Petition::Share
             | Petition::Retire(_)
             | Petition::Claim { .. }
+            | Petition::ClaimAndOpen { .. }
             | Petition::Barrier => Outcome::Nothing,
             Petition::Open { .. } if !may_open => Outcome::Nothing,
             Petition::Open { incarnation, after } => self.open(
@@ -872,6 +880,23 @@ impl Parts<'_> {
                 quota_parts,
                 wished_parts,
             } => self.make_room(&volume, quota_parts, wished_parts),
+        }
+    }
+
+    /// The record that voids an attachment's earlier process. A claim does not wait for its opening, since the
+    /// sender can ask for that by itself.
+    fn claim(&mut self, volume: &Volume, opener: Option<User>) -> Outcome {
+        let voiding = self.admins_change(volume.id).map(|(next, _)| next);
+        let Some(user) = opener else {
+            return voiding.into();
+        };
+        let voided = Volume {
+            revision: volume.revision,
+            ..voiding.as_ref().unwrap_or(volume).clone()
+        };
+        match self.open(&voided, user, volume.generation) {
+            Outcome::Nothing | Outcome::Wait => voiding.into(),
+            opening => opening,
         }
     }
 

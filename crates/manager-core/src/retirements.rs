@@ -22,6 +22,10 @@ use stonework_mutant::mutant;
 const MIN_WINDOW: usize = 8;
 pub(crate) const MAX_WINDOW: usize = 512;
 
+/// A commit works on a dozen servers and its host, and guests' requests queue behind that work at the busiest of them,
+/// which the quickest demand does not show. So the window has at most one place for so many servers.
+const SERVERS_PER_PLACE: usize = 4;
+
 /// The window stops growing when demands take this much longer than they did, beyond half as long again.
 const MAX_QUEUEING: Duration = Duration::from_millis(25);
 
@@ -96,7 +100,7 @@ impl Default for Window {
 }
 
 impl Window {
-    fn note_met(&mut self, took: Duration) {
+    fn note_met(&mut self, took: Duration, max_size: usize) {
         self.quickest = self.quickest.min(took);
         self.quickest_in_round = self.quickest_in_round.min(took);
         self.met_in_round += 1;
@@ -109,7 +113,7 @@ impl Window {
             false => self.size * 3 / 2,
         };
         *self = Self {
-            size: size.clamp(MIN_WINDOW, MAX_WINDOW),
+            size: size.min(max_size).clamp(MIN_WINDOW, MAX_WINDOW),
             quickest: self.quickest,
             ..Self::default()
         };
@@ -126,6 +130,7 @@ pub(crate) struct Retirements {
     overdue: BTreeMap<VolumeId, Demand>,
     hosts: BTreeMap<Option<PublicKey>, HostCounts>,
     window: Window,
+    servers: usize,
     slow_demands_in_tick: usize,
     /// Since nothing last waited: the demands that were made, and the most that had a place at once.
     demands: usize,
@@ -188,7 +193,7 @@ impl Retirements {
         let demand = self.places.get(&volume).or(self.overdue.get(&volume));
         // An idle volume's record needs no commit, and so says nothing of how long one takes.
         if let Some(demand) = demand.filter(|it| it.host.is_some()) {
-            self.window.note_met(now - demand.made_at);
+            (self.window).note_met(now - demand.made_at, self.servers / SERVERS_PER_PLACE);
         }
         self.forget(volume);
     }
@@ -204,7 +209,8 @@ impl Retirements {
         }
     }
 
-    pub(crate) fn tick(&mut self, now: Instant) {
+    pub(crate) fn tick(&mut self, now: Instant, servers: usize) {
+        self.servers = servers;
         self.slow_demands_in_tick = 0;
         let is_overdue = |_: &VolumeId, it: &mut Demand| {
             it.made_at + TURN <= now && !mutant!(deaf_holders_keep_places)
@@ -290,7 +296,7 @@ mod tests {
         for time in 0..60_000 {
             let now = start + MILLISECOND * time;
             if time % 500 == 0 {
-                retirements.tick(now);
+                retirements.tick(now, 2000);
             }
             while let Some(volume) = retirements.next() {
                 let host = hosts[volume.0 as usize];
@@ -315,6 +321,21 @@ mod tests {
         assert_eq!(done_at.len(), hosts.len());
         assert!(done_at.values().all(|&it| it < 10_000));
         assert!(longest < 300, "{longest}");
+    }
+
+    #[test]
+    fn the_window_has_at_most_one_place_for_four_servers() {
+        let (now, mut retirements) = (Instant::now(), Retirements::default());
+        retirements.tick(now, 48);
+        (0..1000).for_each(|it| retirements.enqueue(VolumeId(it), candidate(it as u8, 5)));
+        while retirements.is_waiting(VolumeId(999)) {
+            while let Some(volume) = retirements.next() {
+                assert!(retirements.demand(volume, candidate(volume.0 as u8, 5), now));
+            }
+            let oldest = *retirements.places.keys().next().unwrap();
+            retirements.handle_met(oldest, now);
+        }
+        assert_eq!(retirements.most_places, 12);
     }
 
     #[test]

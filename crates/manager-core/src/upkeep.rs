@@ -252,7 +252,7 @@ impl Upkeep {
 
     /// Has the next few volumes reviewed in this turn, and those that are awaited.
     pub(crate) fn review_more(&mut self, registry: &Registry, liveness: &Liveness) {
-        self.retirements.tick(liveness.now());
+        (self.retirements).tick(liveness.now(), registry.servers.len());
         self.awaited.extend(self.exposures.take_due(liveness.now()));
         let next = (self.all_rota).next(registry.kept_volumes(), self.reviews_per_tick);
         self.due.extend(next);

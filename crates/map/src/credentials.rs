@@ -29,6 +29,8 @@ pub struct Demands {
     pub repair: Repair,
     /// What the holder should do about its loan.
     pub loan: LoanDemand,
+    /// A commit that only its timer calls for should wait this much longer, since the manager has so many volumes.
+    pub commit_delay_seconds: u16,
 }
 
 /// What the manager wants of the part of a holder's quota that it has only borrowed.

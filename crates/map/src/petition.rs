@@ -51,6 +51,14 @@ pub enum Petition {
     Barrier,
     /// Changes nothing. The sender reads this snapshot, and its node may have the volume open too.
     RefreshSnapshot(PinId),
+    /// A [`Self::Claim`] whose record also [opens](Self::Open) the volume, if that is possible at once. Only the
+    /// petition that makes the claim does so, and a late copy does nothing.
+    ClaimAndOpen {
+        /// That of the claim, and of the opening.
+        incarnation: Incarnation,
+        /// The number of the claim that the sender has seen.
+        after: u64,
+    },
 }
 
 /// Why a petition has no answer.

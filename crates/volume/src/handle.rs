@@ -386,7 +386,9 @@ impl State {
     /// Stops the attachment's earlier processes. A sharer then has their log closed, as a holder's opening does. An
     /// entry that one of them has left half stored could otherwise surface later, on top of a write of this one.
     async fn claim(&self) {
-        let has_predecessor = self.manager.claim().await;
+        // A log without room can still be read if quorums are silent, so that opening waits until they have answered.
+        let opens = self.role.get() == Role::Holder && self.session().newest().log.quota_bytes > 0;
+        let has_predecessor = self.manager.claim(opens).await;
         self.enter(Mode::Waiting);
         if !has_predecessor || self.role.get() != Role::Sharer || mutant!(keeps_predecessors_log) {
             return;

@@ -22,7 +22,7 @@ pub struct Tuning {
     pub pack_when_idle: Duration,
     /// A commit begins when this many blocks have been written since the last one.
     pub commit_blocks: u64,
-    /// A commit begins at the latest this long after a change.
+    /// A commit begins at the latest this long after a change, and the manager's delay for a fleet.
     pub commit_after: Duration,
     /// Once much has changed, a commit begins when nothing has been written for this long.
     pub commit_when_idle: Duration,

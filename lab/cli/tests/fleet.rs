@@ -115,6 +115,16 @@ fn volumes_that_are_attached_only_later_end_up_on_few_groups_for_each_host() {
 }
 
 #[test]
+fn a_run_finds_the_markers_of_an_earlier_one_after_all_nodes_were_killed() {
+    let fleet = Fleet::up("--servers 12 --clients 4 --sparse --capacity-gib 1");
+    let run = "run --plan plan.toml --dir nodes --sample 2 --steps calm=1@200";
+    fleet.passes(&format!("{run} --leave-marker 7"));
+    fleet.passes("down --plan plan.toml --dir nodes");
+    fleet.passes("start --plan plan.toml --dir nodes");
+    fleet.passes(&format!("{run} --expect-marker 7"));
+}
+
+#[test]
 fn attaches_and_placement_are_measured() {
     // Placement follows capacity, and a machine's first server has all its disk until the second has started.
     let fleet = Fleet::up("--servers 12 --clients 4 --near 50 --capacity-gib 2");

@@ -205,14 +205,18 @@ impl Cluster {
             Afterwards::Release,
             Afterwards::Share(room),
         ];
-        let petition = match script.below(10) {
+        let petition = match script.below(11) {
             0 => Petition::Share,
             1 => Petition::Retire(record.log.id),
             2 => Petition::Claim {
                 incarnation,
                 after: script.below(3) as u64,
             },
-            3 | 4 => Petition::Open {
+            3 => Petition::ClaimAndOpen {
+                incarnation,
+                after: script.below(3) as u64,
+            },
+            4 | 10 => Petition::Open {
                 incarnation,
                 after: record.generation,
             },

@@ -205,7 +205,9 @@ impl Judge {
     }
 
     pub(crate) fn handle_petition(&mut self, from: NodeId, petition: &Petition) {
-        if let Petition::Open { incarnation, .. } = petition {
+        if let Petition::Open { incarnation, .. } | Petition::ClaimAndOpen { incarnation, .. } =
+            petition
+        {
             self.openers.insert(*incarnation, from);
         }
     }

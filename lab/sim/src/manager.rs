@@ -72,6 +72,7 @@ impl Managers {
                 log_quota_bytes: is_fixed.then_some(setup.log_quota_bytes),
                 quota: is_fixed.then_some(quota),
                 page_bytes: None,
+                volumes: None,
                 is_passive: setup.control == Control::Steps,
             },
             last_link: 0,

@@ -145,7 +145,8 @@ impl Event {
             Self::Petition {
                 from,
                 id,
-                petition: Petition::Open { .. } | Petition::Claim { .. },
+                petition:
+                    Petition::Open { .. } | Petition::Claim { .. } | Petition::ClaimAndOpen { .. },
                 ..
             } => Some((Site::Open, (*from, *id))),
             Self::Petition {

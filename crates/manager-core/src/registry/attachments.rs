@@ -167,17 +167,24 @@ impl Registry {
             access.may_write() && !stonework_mutant::mutant!(detaches_without_close);
     }
 
-    /// The caller proposes the record that voids the last process, if there was one.
-    pub(crate) fn note_claim(&mut self, id: AttachmentId, incarnation: Incarnation, after: u64) {
+    /// The caller proposes the record that voids the last process, if there was one. Returns whether the claim is taken.
+    pub(crate) fn note_claim(
+        &mut self,
+        id: AttachmentId,
+        incarnation: Incarnation,
+        after: u64,
+    ) -> bool {
         let entry = &self.state.attachments[&id];
         let volume = self.state.volume(entry.volume);
-        if let Some(claim) = claim(volume, entry.claim, incarnation, after) {
-            let volume = volume.id;
-            let last = std::mem::replace(&mut self.state.attachments.edit(&id).claim, claim);
-            if last.incarnation != Incarnation(0) {
-                (self.state.volumes.edit(&volume).ended_attachments).push(last.id());
-            }
+        let Some(claim) = claim(volume, entry.claim, incarnation, after) else {
+            return false;
+        };
+        let volume = volume.id;
+        let last = std::mem::replace(&mut self.state.attachments.edit(&id).claim, claim);
+        if last.incarnation != Incarnation(0) {
+            (self.state.volumes.edit(&volume).ended_attachments).push(last.id());
         }
+        true
     }
 
     /// A restored manager cannot know that an attachment has had no process.

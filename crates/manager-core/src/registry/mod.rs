@@ -16,6 +16,7 @@ mod backups;
 mod barriers;
 mod checksum;
 mod clones;
+mod commit_delay;
 mod doubts;
 mod events;
 mod format;

@@ -93,6 +93,7 @@ impl Registry {
                 has_readers: self.has_readers(id),
                 repair: self.repair(id),
                 loan: self.loan_demand(id),
+                commit_delay_seconds: self.commit_delay_seconds(id),
             },
             grant: None,
             keys: Vec::new(),

@@ -159,6 +159,25 @@ fn a_host_can_petition_only_for_its_own_attachment_and_a_late_open_deposes_nobod
 }
 
 #[test]
+fn a_late_copy_of_a_claim_that_has_opened_the_volume_deposes_nobody() {
+    let mut world = World::with_volume(6);
+    let found = world.find(A, "v").unwrap();
+    let (own, after) = (found.attachment, found.credentials.demands.claim.number);
+    let incarnation = Incarnation(8);
+    let claim = Petition::ClaimAndOpen { incarnation, after };
+    let opened = world.petition(A, &own, claim.clone()).unwrap();
+    assert_eq!(opened.last_writer, incarnation);
+
+    let (incarnation, after) = (Incarnation(9), opened.generation);
+    (world.petition(A, &own, Petition::Open { incarnation, after })).unwrap();
+    let last = world.petition(A, &own, claim).unwrap();
+    assert_eq!(
+        last.last_writer, incarnation,
+        "a promise is broken: Stall: the holder takes itself for fenced"
+    );
+}
+
+#[test]
 fn the_steward_closes_a_detached_volume_at_once_and_its_spare_space_comes_back() {
     let mut world = World::with_volume(6);
     let quota_parts = world.quota_parts("v");

@@ -5,6 +5,7 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_map::BLOCK_BYTES;
 use stonework_task::Time;
@@ -274,7 +275,13 @@ impl Throttle {
         let has_readers = || self.shared.session().credentials().demands.has_readers;
         let ordinary = load.active.since.map(|since| {
             let is_due = is_large || self.needs_commit || self.shortage == Some(Shortage::Commit);
-            let latest = since + tuning.commit_after;
+            let delay_seconds = self
+                .shared
+                .session()
+                .credentials()
+                .demands
+                .commit_delay_seconds;
+            let latest = since + tuning.commit_after + Duration::from_secs(delay_seconds.into());
             let due = if is_due {
                 since
             } else if space.is_much_changed(&load) || has_readers() {

@@ -42,6 +42,8 @@ pub struct Petitioner {
     is_detached: Rc<Cell<bool>>,
     /// This process's claim, if it has made one.
     claim: Rc<Cell<Option<Claim>>>,
+    /// The opening that the claim has asked for, until a holder has looked whether it took place.
+    claims_opening: Rc<Cell<Option<Incarnation>>>,
     /// Set if the process only reads this snapshot.
     pub snapshot: Option<PinId>,
 }
@@ -53,6 +55,7 @@ impl Petitioner {
             tuning,
             is_detached: Rc::default(),
             claim: Rc::default(),
+            claims_opening: Rc::default(),
             snapshot: None,
         }
     }
@@ -123,15 +126,21 @@ impl Petitioner {
     }
 
     /// Makes this the one process of its attachment, and says whether the attachment has had another.
-    pub async fn claim(&self) -> bool {
+    /// If it `opens`, the same record may make this process the user, which spares the next [`Self::open`] its own.
+    pub async fn claim(&self, opens: bool) -> bool {
         let newest = || self.session.credentials().demands.claim;
         loop {
             // The last attempt may have taken effect, and another process's claim has then voided it for good.
             let incarnation = Incarnation(self.session.context().random());
             let after = newest().number;
-            self.insist(Petition::Claim { incarnation, after }).await;
+            let petition = match opens {
+                true => Petition::ClaimAndOpen { incarnation, after },
+                false => Petition::Claim { incarnation, after },
+            };
+            self.insist(petition).await;
             if newest().incarnation == incarnation {
                 self.claim.set(Some(newest()));
+                self.claims_opening.set(opens.then_some(incarnation));
                 return after > 0;
             }
         }
@@ -157,6 +166,11 @@ impl Petitioner {
         key: PublicKey,
         mut previous: Option<Incarnation>,
     ) -> Result<Incarnation, Error> {
+        if let Some(incarnation) = self.claims_opening.take()
+            && self.session.volume().user == Some(User { key, incarnation })
+        {
+            return Ok(incarnation);
+        }
         loop {
             let seen = self.session.newest();
             let has_another_written = previous.is_some_and(|own| own != seen.last_writer);

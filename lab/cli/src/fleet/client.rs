@@ -5,8 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use stonework_client::{Node, Request, Runtime, Volume};
+use anyhow::{Context, Result, ensure};
+use stonework_client::{Node, Reply, Request, Runtime, Volume};
+use stonework_lab_history::{SECTOR_BYTES, pattern};
 
 use crate::fleet::plan::{BLOCK_BYTES, Plan, client_name, volume_name};
 use crate::fleet::steps::{Start, sleep_until};
@@ -14,11 +15,23 @@ use crate::fleet::steps::{Start, sleep_until};
 const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// The place of a volume's marker, which is beyond all that the load uses.
+const MARKER_OFFSET: u64 = 9 << 30;
+
 #[derive(Clone)]
 pub(crate) struct Disk {
     pub volume: Volume,
     /// The number that stands for the volume in written data and in histories.
     pub number: u32,
+}
+
+impl Disk {
+    fn marker(&self, marker: u32) -> Vec<u8> {
+        let mut data = vec![0; BLOCK_BYTES as usize];
+        let sector = MARKER_OFFSET / SECTOR_BYTES as u64;
+        pattern::fill(self.number, sector, marker.into(), &mut data);
+        data
+    }
 }
 
 pub(crate) struct Client {
@@ -28,8 +41,14 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    /// Opens a client's volumes, and returns once each has answered a read.
-    pub fn open(plan: &Plan, runtime: &Runtime, index: usize) -> Result<Self> {
+    /// Opens a client's volumes, and returns once each has answered a read. Its own ones must have the
+    /// `expected` marker.
+    pub fn open(
+        plan: &Plan,
+        runtime: &Runtime,
+        index: usize,
+        expected: Option<u32>,
+    ) -> Result<Self> {
         let key = plan.key(&client_name(index));
         let deadline = Instant::now() + OPEN_TIMEOUT;
         let node = Node::new(runtime, key, plan.manager()?)?;
@@ -50,18 +69,34 @@ impl Client {
             .map(volume_name)
             .chain([plan.shared_volume(index)]);
         let disks = names.map(open).collect::<Result<Vec<_>, _>>()?;
-        for disk in &disks {
+        for (position, disk) in disks.iter().enumerate() {
             let read = disk.volume.start(Request::Read {
-                offset: 0,
+                offset: MARKER_OFFSET,
                 length: BLOCK_BYTES,
             });
             let answer = read
                 .wait_for(deadline.saturating_duration_since(Instant::now()))
                 .ok();
-            answer
+            let reply = answer
                 .context("a volume does not answer\nhint: if a worker is out of descriptors, plan more --workers")??;
+            if let Some(marker) = expected.filter(|_| position < plan.volumes_each) {
+                let wanted = disk.marker(marker);
+                ensure!(
+                    matches!(reply, Reply::Read { ref data, .. } if data.clone().into_bytes() == wanted),
+                    "volume {:#x} lacks marker {marker}",
+                    disk.number
+                );
+            }
         }
         Ok(Self { index, disks })
+    }
+
+    /// Writes a marker to each of its own volumes.
+    pub fn leave_marker(&self, marker: u32) -> Result<()> {
+        for disk in &self.disks[..self.disks.len() - 1] {
+            disk.volume.write(MARKER_OFFSET, disk.marker(marker))?;
+        }
+        Ok(())
     }
 
     /// Writes the start of each of its own volumes, with bytes that no read is meant to find.

@@ -43,6 +43,8 @@ enum Command {
     /// Start this machine's nodes. The first machine also registers all, and makes and attaches the
     /// volumes
     Up(MachineArguments),
+    /// Start those of this machine's nodes that have stopped, and do no more
+    Start(MachineArguments),
     /// Have every client open its volumes at once, and then go through steps of checked load and
     /// faults
     Run(run::Arguments),
@@ -123,6 +125,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 Ok(())
             }
         }),
+        Command::Start(place) => place.play(|machine| machine.start()),
         Command::Run(arguments) => run::run(arguments),
         Command::Attach(arguments) => populate::time_attaches(arguments),
         Command::Placement(arguments) => placement::run(arguments),

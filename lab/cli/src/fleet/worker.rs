@@ -66,6 +66,13 @@ pub(crate) struct Load {
     /// once more at the end
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
     pub sample: u32,
+    /// Write this number to every client's own volumes before the steps. A later run can then tell
+    /// that a power cut of the clients has lost none of those writes
+    #[arg(long, value_name = "NUMBER")]
+    pub leave_marker: Option<u32>,
+    /// Fail unless each of those volumes has this marker when it is opened
+    #[arg(long, value_name = "NUMBER")]
+    pub expect_marker: Option<u32>,
 }
 
 impl Load {
@@ -76,12 +83,16 @@ impl Load {
             span_bits,
             fill,
             sample,
+            leave_marker,
+            expect_marker,
         } = self;
         let numbers = format!("--depth={depth} --span-bits={span_bits} --sample={sample}");
         numbers
             .split(' ')
             .chain(fill.then_some("--fill"))
             .map(Into::into)
+            .chain(leave_marker.map(|it| format!("--leave-marker={it}")))
+            .chain(expect_marker.map(|it| format!("--expect-marker={it}")))
             .chain([format!("--steps={}", steps.text)])
             .collect()
     }
@@ -484,7 +495,8 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
         ..Stats::default()
     };
     let opened = in_parallel(indices, |client| {
-        Ok((Client::open(&plan, &runtime, client)?, started.elapsed()))
+        let client = Client::open(&plan, &runtime, client, load.expect_marker)?;
+        Ok((client, started.elapsed()))
     })?;
     let clients: Vec<_> = opened
         .into_iter()
@@ -495,6 +507,9 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
         in_parallel(&clients, |client| {
             client.fill(BLOCK_BYTES << load.span_bits)
         })?;
+    }
+    if let Some(marker) = load.leave_marker {
+        in_parallel(&clients, |client| client.leave_marker(marker))?;
     }
     let clock = Clock::follow(&plan.barrier_address()?.to_string())?;
     let (participant, start) = Participant::join(&plan, &load.steps.text)?;

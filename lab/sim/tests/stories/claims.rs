@@ -53,6 +53,32 @@ fn a_dead_processs_late_claim_does_not_stop_its_successor() {
 }
 
 #[test]
+fn one_record_voids_a_holders_claim_and_opens_the_volume_for_its_successor() {
+    Story::tell(|story| {
+        let first = story.join(Role::Holder);
+        story.ready(first);
+        assert!(story.write(first, 0).is_done());
+        let before = story.record();
+        let claim = (story.world.handle_of(first).expect("it has one"))
+            .credentials()
+            .demands
+            .claim;
+
+        let second = story.world.start_twin(first).expect("a manager is up");
+        story.ready(second);
+        let read = story.read(second, 0);
+        story.must_succeed(read);
+
+        let closed = story.record();
+        assert_eq!(closed.revision, before.revision + 2);
+        assert!(closed.grants.fenced.contains(&claim.id()));
+        let late = story.write(first, 0);
+        story.wait(3);
+        story.must_not_succeed(late);
+    });
+}
+
+#[test]
 fn a_predecessors_half_stored_entry_is_settled_before_its_successor_writes() {
     Story::tell(|story| {
         let ([first, _], mut writes) = (story.writers(), Vec::new());

@@ -484,3 +484,37 @@ fn a_guest_takes_over_a_shared_log_that_has_entries() {
         read_through(story, reader, 0);
     });
 }
+
+#[test]
+fn a_large_fleets_holder_commits_later_unless_it_has_a_reader() {
+    let tuning = Tuning {
+        commit_after: std::time::Duration::from_secs(3),
+        ..Story::setup().tuning
+    };
+    let setup = Setup {
+        tuning,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        story.count_volumes_as(8000);
+        let guest = story.join(Role::Holder);
+        story.ready(guest);
+        let commits_after_a_write = |story: &mut Story, seconds: [u64; 2]| {
+            let before = story.record().view.commit;
+            assert!(story.write(guest, 0).is_done());
+            seconds.map(|it| {
+                story.wait(it);
+                story.record().view.commit - before
+            })
+        };
+        assert_eq!(commits_after_a_write(story, [12, 12]), [0, 1]);
+
+        story.join(Role::Standby);
+        let commits = commits_after_a_write(story, [2, 2]);
+        assert_eq!(
+            commits,
+            [0, 1],
+            "a promise is broken: Stall: a standby needs a manager"
+        );
+    });
+}
