@@ -516,6 +516,11 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3582](3582-a-crowded-cache-abridges-its-proofs.md) | A crowded cache abridges its proofs |
 | [3583](3583-one-server-takes-2-gb-a-second.md) | One server takes 2 GB a second |
 | [3620](3620-a-trim-of-whole-blocks-waits-for-room.md) | A trim of whole blocks waits for room, and does not fail |
+| [3640](3640-a-claim-opens-the-volume.md) | A claim opens the volume |
+| [3641](3641-a-fleets-commit-timer.md) | A fleet's timer of commits |
+| [3642](3642-a-window-of-repairs-by-the-servers.md) | The window of repairs goes by the number of servers |
+| [3643](3643-the-full-counts-come-back.md) | The full counts, through every fault |
+| [3644](3644-the-rest-of-a-hosts-restart.md) | The rest of a fleet's restart |
 | [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
 | [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
 | [3680](3680-clones-without-end.md) | Clones without end |

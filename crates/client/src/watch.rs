@@ -47,7 +47,7 @@ impl Watch {
     }
 
     fn run(&self, mut manager: ManagerClient) {
-        let mut seen = 0;
+        let (mut seen, mut last) = (0, Attachments::default());
         loop {
             let (open, found) = {
                 let mut open = lock(&self.open);
@@ -58,10 +58,14 @@ impl Watch {
                 return;
             }
 
-            for found in found {
-                manager.remember(found);
+            // A new opening must be compared with a list, and the one that has just come will do.
+            let is_listed = |id| last.list.iter().any(|it| it.id == id);
+            if !found.iter().all(|it| is_listed(it.id)) {
                 seen = 0;
+            } else if !found.is_empty() {
+                self.follow(&last);
             }
+            found.into_iter().for_each(|it| manager.remember(it));
             let serving = open.iter().map(|attachment| Serving {
                 shut_out: None,
                 size_bytes: attachment.size_bytes(),
@@ -76,8 +80,10 @@ impl Watch {
                     seen = listed.digest;
                     end_refused(&open, &listed);
                     self.follow(&listed);
+                    last = listed;
                 }
                 Err(error) => {
+                    last = Attachments::default();
                     tracing::debug!("cannot watch the attachments: {error}");
                     if error.refusal() == Some(RefusalKind::Unauthorized) {
                         self.follow(&Attachments::default());

@@ -4,7 +4,8 @@
 //! servers are out of reach. Any request may be dropped, because the driver sends it again.
 //!
 //! A megabyte of columns ahead of it on a link would delay a small write by milliseconds. So each
-//! server has two links: one for `Put`s and background requests, and one for all else.
+//! server has two links: one for `Put`s and background requests, and one for all else. The first is dialled
+//! only for more than a trickle.
 //!
 //! A request without an answer is seldom lost. Mostly it or its answer is in a queue, and copies would fill an
 //! overloaded network until nothing else got through. So a small *reminder* goes in place of each copy, on the
@@ -13,6 +14,7 @@
 mod early;
 mod overflow;
 mod stalled;
+mod trickle;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,6 +32,7 @@ use stonework_wire::{
 use crate::early::EarlyRequests;
 use crate::overflow::Overflow;
 use crate::stalled::StalledLinks;
+use crate::trickle::Trickle;
 
 /// Reads go round a server that is down, so nothing else may ever find out that it is back. Each such
 /// server is dialled once in this time.
@@ -51,6 +54,7 @@ const BULK_TURN_BYTES: usize = 64 << 10;
 /// 4. [`ServerLinks::send`], and then the driver's other `poll_*`.
 pub struct ServerLinks {
     lanes: [Lane; 2],
+    trickle: Trickle,
     /// The moment at which the driver's time is zero.
     origin: Instant,
     /// The servers whose last link has failed.
@@ -106,6 +110,7 @@ impl ServerLinks {
         };
         Ok(Self {
             lanes: [lane()?, lane()?],
+            trickle: Trickle::default(),
             origin,
             down: BTreeSet::new(),
             avoided: BTreeSet::new(),
@@ -157,6 +162,7 @@ impl ServerLinks {
 
     /// Takes all the driver's requests, and writes each socket at most once.
     pub fn send(&mut self, driver: &Driver, now: Instant) {
+        self.trickle.advance(|id| driver.is_awaited(id), now);
         let mut is_busy = false;
         while let Some((server, request)) = driver.poll_request() {
             is_busy = true;
@@ -232,6 +238,11 @@ impl ServerLinks {
     fn queue(&mut self, driver: &Driver, server: ServerId, mut request: Request, now: Instant) {
         let is_bulk =
             request.priority == Priority::Background || matches!(request.body, Body::Put { .. });
+        let is_bulk = is_bulk
+            && !match request.id > self.highest_id {
+                true => self.trickle.takes(server, &request),
+                false => self.trickle.has_taken(request.id),
+            };
         if request.id <= self.highest_id && driver.is_repeat(request.id) {
             (request.body, request.payload) = (Body::Reminder, Bytes::new());
         }

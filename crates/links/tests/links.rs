@@ -59,8 +59,12 @@ impl Rig {
     }
 
     fn begin(&self, priority: Priority) -> Task<()> {
+        self.begin_with(priority, 1 << 20)
+    }
+
+    fn begin_with(&self, priority: Priority, payload_bytes: usize) -> Task<()> {
         let mut round = self.session.round(priority);
-        round.send(SERVER, Body::Show, vec![0; 1 << 20].into());
+        round.send(SERVER, Body::Show, vec![0; payload_bytes].into());
         (self.driver.context()).spawn(async move { round.count_done(1).await })
     }
 
@@ -192,6 +196,23 @@ fn background_requests_have_a_link_of_their_own() {
         *rig.arrivals.last().unwrap()
     });
     assert!(links[0] == links[2] && links[0] != links[1]);
+}
+
+#[test]
+fn a_trickle_of_background_requests_and_their_reminders_need_no_second_link() {
+    let mut rig = Rig::new();
+    rig.ask(Priority::Guest);
+    rig.conduct = Conduct::Slow;
+    let _small = rig.begin_with(Priority::Background, 4096);
+    rig.run_until(|rig| rig.copies() == 2);
+    rig.outwait();
+    assert_eq!(rig.bodies[2], Body::Reminder);
+    assert!(rig.arrivals.iter().all(|it| *it == rig.arrivals[0]));
+
+    let _many = [(); 64].map(|()| rig.begin_with(Priority::Background, 4096));
+    rig.run_until(|rig| rig.copies() == 66);
+    let apart = rig.arrivals.iter().filter(|it| **it != rig.arrivals[0]);
+    assert!(apart.count() >= 48);
 }
 
 #[test]

@@ -395,7 +395,12 @@ impl Records {
         }
 
         let now = parts.liveness.now();
+        let mut has_noted_claims = false;
         while let Some(ticket) = self.next_ticket(&mut work.queue) {
+            if matches!(ticket.petition, Petition::Claim { .. }) && !has_noted_claims {
+                has_noted_claims = true;
+                parts.note_claims(id, [&ticket].into_iter().chain(&work.queue));
+            }
             match parts.judge(id, &ticket) {
                 Outcome::Nothing => self.answered.push((ticket.sender, id)),
                 Outcome::Wait => work.parked.push(ticket),
@@ -883,6 +888,19 @@ impl Parts<'_> {
         }
     }
 
+    /// A volume's sharers all claim at once after a power cut. Their tickets keep their places, so each is answered
+    /// after the one record that voids all their predecessors.
+    fn note_claims<'a>(&mut self, id: VolumeId, tickets: impl Iterator<Item = &'a Ticket>) {
+        for ticket in tickets {
+            if let Petition::Claim { incarnation, after } = ticket.petition
+                && let Some(own) = ticket.attachment
+                && self.registry.is_attached(own, id, &ticket.key)
+            {
+                self.registry.note_claim(own, incarnation, after);
+            }
+        }
+    }
+
     /// The record that voids an attachment's earlier process. A claim does not wait for its opening, since the
     /// sender can ask for that by itself.
     fn claim(&mut self, volume: &Volume, opener: Option<User>) -> Outcome {
@@ -933,9 +951,11 @@ impl Parts<'_> {
                 .expect("only a volume that needs no close gets a log as it is opened")
         };
         let mut next = next::open(volume, user, after, &steward, plan);
+        // A holder's successor on the same host inherits its room, and a look at the servers' books is dear.
+        let may_lack_room = user.key != steward && !volume.is_used_by(&user.key);
         if let Some(next) = next
             .as_mut()
-            .filter(|_| user.key != steward && self.registry.is_current())
+            .filter(|_| may_lack_room && self.registry.is_current())
         {
             // With no need there is nothing to wait for.
             let _ = self.quotas.grant(self.registry, self.liveness, next, 0, 0);

@@ -86,6 +86,7 @@ impl Manager {
 
     /// Has the node's watches responded to in this turn.
     pub(super) fn wake_node(&mut self, node: &str) {
+        self.listed.remove(node);
         for link in self.watchers.links(node) {
             self.polls.expedite(link, self.liveness.now());
         }

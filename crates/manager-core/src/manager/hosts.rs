@@ -308,7 +308,8 @@ impl Manager {
         serving: Vec<Serving>,
         wait_ms: u32,
     ) -> Result<(), Refusal> {
-        let is_unchanged = attachments::list(&self.registry, &node)?.digest == seen;
+        let is_unchanged = self.listed.get(&node) == Some(&seen)
+            || attachments::list(&self.registry, &node)?.digest == seen;
         let wait = if is_unchanged {
             Duration::from_millis(wait_ms.into()).min(MAX_WATCH_WAIT)
         } else {
@@ -330,7 +331,9 @@ impl Manager {
         Ok(())
     }
 
-    pub(super) fn respond_to_watch(&self, node: &str) -> Response {
-        attachments::list(&self.registry, node).map(Reply::Attachments)
+    pub(super) fn respond_to_watch(&mut self, node: &str) -> Response {
+        let list = attachments::list(&self.registry, node)?;
+        self.listed.insert(node.into(), list.digest);
+        Ok(Reply::Attachments(list))
     }
 }

@@ -36,6 +36,7 @@ mod interventions;
 mod reports;
 mod routing;
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Reply, Request, Response};
@@ -140,6 +141,9 @@ pub struct Manager {
     suspects: Suspects,
     loads: Loads,
     commands: Vec<StewardCommand>,
+    /// The digest of the list that each node was last sent, unless its attachments have had news since. A node
+    /// watches again at once, and its list need not be made again for that.
+    listed: BTreeMap<String, u64>,
 
     /// Since 1970.
     wall_clock: Duration,
@@ -181,6 +185,7 @@ impl Manager {
             suspects: Suspects::default(),
             loads: Loads::new(now),
             commands: Vec::new(),
+            listed: BTreeMap::new(),
             wall_clock,
             database_space: None,
             tick_at: now,

@@ -208,3 +208,28 @@ fn a_standby_that_claims_its_attachment_in_a_loop_holds_up_no_petition_of_the_ho
     assert!(commit.is_finished());
     world.wait_for(commit).unwrap();
 }
+
+#[test]
+fn one_record_voids_the_predecessors_of_all_sharers_that_claim_at_once() {
+    let mut world = World::new(6);
+    share(&mut world, "v");
+    let mut claim_together = |incarnations: [u64; 2]| {
+        for (host, found) in [A, B].map(|it| (it, world.find(it, "v").unwrap())) {
+            let (own, after) = (found.attachment, found.credentials.demands.claim.number);
+            let incarnation = Incarnation(incarnations[host].into());
+            let request = Request::Node(NodeRequest::Petition {
+                attachment: own.id,
+                volume: own.volume,
+                petition: Petition::Claim { incarnation, after },
+            });
+            let (link, key) = (!incarnations[host], key(HOSTS[host]).public());
+            world.manager.handle_request(link, key, request, world.now);
+        }
+        world.run(SECOND);
+        world.record("v")
+    };
+
+    let (before, after) = (claim_together([1, 2]), claim_together([3, 4]));
+    assert_eq!(after.grants.fenced.len(), before.grants.fenced.len() + 2);
+    assert_eq!(after.revision, before.revision + 1);
+}
