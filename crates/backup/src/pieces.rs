@@ -11,7 +11,9 @@ use crate::{BackupId, Manifest, Repository, Result, Series};
 
 /// The length of each piece but the last. It is part of the stored format.
 pub(crate) const PIECE_BYTES: usize = 8 << 20;
-const PIECES_IN_FLIGHT: usize = 8;
+
+/// A bucket takes only some tens of megabytes a second on each connection.
+const PIECES_IN_FLIGHT: usize = 16;
 
 pub(crate) fn directory(series: &str, id: BackupId) -> String {
     format!("pieces/{series}/{id}")
