@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A real Corosync and Pacemaker, set up as GUESTS.md says, fence a remote sharer through `fence_stonework`.
+"""A real Corosync and Pacemaker, set up as the manual says, fence a remote sharer through `fence_stonework`.
 
 The fence must fail for a mistyped gateway, and while too few servers run to store it. Once `stonith_admin` has reported
 success, the sharer must write no more, and the other sharer must carry on. $STONEWORK_PACEMAKER is a directory with the
@@ -61,7 +61,7 @@ def start_pacemaker(c: ApiCluster) -> None:
         words = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", script]
         c.p["pacemaker"] = subprocess.Popen(words, stdout=log, stderr=log)
 
-    resource = re.findall("(?s)<primitive .*?</primitive>", (ROOT / "docs/GUESTS.md").read_text())[0]
+    resource = re.findall("(?s)<primitive .*?</primitive>", (ROOT / "docs/SHARED-VOLUMES.md").read_text())[0]
     values = {
         "api": f"https://127.0.0.1:{c.port + 51},https://127.0.0.1:{c.port + 50}",
         "token_file": f"{c.d}/controller.token",
