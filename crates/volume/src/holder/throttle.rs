@@ -16,11 +16,14 @@ use crate::holder::backlog::{Backlog, Next};
 use crate::holder::budget::{Account, Holding};
 use crate::holder::shared::Shared;
 use crate::space::{Effort, Space};
-use crate::writing::gathering::Gathering;
+use crate::writing::gathering::{Gathering, pays};
 use crate::writing::writer::{Load, Writer};
 
 /// A volume keeps at most this many full buffers in memory, so that slow packs slow the guest.
 const MAX_BUFFERS: u64 = 4;
+
+/// Data entries leave this fraction of the log to the notices of the writes that go round them.
+const NOTICES_FRACTION: u64 = 32;
 
 /// What the first change of the backlog waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +83,6 @@ impl Throttle {
 
         let (shortage, paced_until) = self.admit(&mut shared.backlog.borrow_mut(), writer, space);
         self.count_wait(shortage);
-        space.quota.watch(&writer.load());
         space.keep_up_with(&writer.load());
         if space.take_exhaustion(&writer.load()) && shortage == Some(Shortage::Space) {
             shared.backlog.borrow_mut().refuse_all();
@@ -117,11 +119,7 @@ impl Throttle {
             }
 
             (self.gathering).note_load(now, backlog.patient_blocks(), load.gatherable_blocks);
-            let unpacked = writer.buffer().unpacked();
-            // Gathered writes never wait for room, since the log can take them a block at a time.
-            let fits = |&next: &Next| self.shortage_for(next, writer, space).is_none();
-            let peek = || backlog.peek(tuning.entry_blocks, unpacked, pack_blocks);
-            let Some(mut next) = backlog.gather().filter(fits).or_else(peek) else {
+            let Some(mut next) = self.choose(backlog, writer, space, pack_blocks) else {
                 return (None, None);
             };
             let is_small = !matches!(next, Next::Write { .. });
@@ -146,13 +144,39 @@ impl Throttle {
         }
     }
 
+    /// What should take the next number. Writes that find the log or the memory full go round them, as soon as
+    /// they fill a part together. They never wait for room for that part, since the log can take a block at a time.
+    fn choose(
+        &self,
+        backlog: &Backlog,
+        writer: &Writer,
+        space: &Space,
+        pack_blocks: u64,
+    ) -> Option<Next> {
+        let entry_blocks = self.shared.tuning().entry_blocks;
+        let next = backlog.peek(entry_blocks, writer.buffer().unpacked(), pack_blocks)?;
+        if !matches!(next, Next::Data { .. }) {
+            return Some(next);
+        }
+        let shortage = self.shortage_for(next, writer, space);
+        let is_full = matches!(shortage, Some(Shortage::Log | Shortage::Memory));
+        let offers = backlog.gather(is_full);
+        let mut offers = offers.into_iter().rev();
+        let offer = offers.find(|&it| self.shortage_for(it, writer, space).is_none());
+        let offer = offer.filter(|&it| shortage.is_some() || pays(it, space.part_blocks()));
+        offer.or(Some(next))
+    }
+
     fn shortage_for(&self, next: Next, writer: &Writer, space: &Space) -> Option<Shortage> {
         let (present, book) = (writer.load(), writer.book());
         let load = present.with(next, space.part_blocks());
 
         // The notice of the next pack must always fit, since it is what frees the log.
         let log_bytes = book.data_bytes() + book.notice_bytes() + writer.charge(next);
-        if log_bytes + writer.pack_charge(load.unpacked_blocks) > writer.log().quota_bytes {
+        let is_further_data = matches!(next, Next::Data { .. }) && book.data_bytes() > 0;
+        let quota_bytes = writer.log().quota_bytes;
+        let kept_bytes = u64::from(is_further_data) * quota_bytes / NOTICES_FRACTION;
+        if log_bytes + writer.pack_charge(load.unpacked_blocks) + kept_bytes > quota_bytes {
             return Some(Shortage::Log);
         }
 
@@ -220,8 +244,10 @@ impl Throttle {
             self.needs_commit |= extent_bytes > load.logged_blocks as usize * BLOCK_BYTES;
             self.pack(writer);
         }
-        if self.shortage == Some(Shortage::Space) {
-            space.note_starvation();
+        match self.shortage {
+            Some(Shortage::Space) => space.note_starvation(),
+            Some(Shortage::Pace) => space.note_wait(),
+            _ => {}
         }
         if load.packing_blocks > 0 {
             return;

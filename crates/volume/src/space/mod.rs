@@ -47,8 +47,8 @@ const MIN_GENTLE_LEVEL: f64 = 0.875;
 /// much of its share, which leaves time to finish before the guest must wait.
 const MAX_GENTLE_USE: f64 = 0.25;
 
-/// Pacing only ever delays a write. So it is for a guest that has been that fast for so many patiences, and
-/// would otherwise stand still before each commit lands.
+/// Pacing only ever delays a write. So it is for a guest that has waited in every cleaning for so many patiences,
+/// and would otherwise stand still before each commit lands.
 const OUTRUN_PATIENCES: u32 = 2;
 
 /// What a commit is to do about space.
@@ -115,8 +115,8 @@ struct Committing {
     ahead_parts: u64,
     /// The blocks that the guest may write during a cleaning.
     share_blocks: Option<u64>,
-    /// Whether a change has waited for space meanwhile.
-    has_starved: bool,
+    /// Whether a change has waited meanwhile, for space or for the pace.
+    has_waited: bool,
     pace: Option<Pace>,
     has_more: bool,
 }
@@ -146,7 +146,7 @@ pub struct Space {
     /// How long the last cleaning took for each part that it was allowed.
     time_per_part: Duration,
     appetite: Appetite,
-    /// Since when the guest has used much of its share in every cleaning.
+    /// Since when the guest has waited in every cleaning.
     fast_since: Option<Time>,
 }
 
@@ -397,15 +397,20 @@ impl Space {
         cleaning.map(|due| (due, Effort::Clean)).or(rest)
     }
 
+    /// A change waits for the cleaner.
+    pub fn note_wait(&mut self) {
+        if let Some(commit) = &mut self.committing {
+            commit.has_waited = true;
+        }
+    }
+
     /// A change waits for space. If cleaning has not helped, pins or padding hold the quota.
     ///
     /// Or else the reserves do. They allow for rewriting the whole index, whose size a lying holder can
     /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
     /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
     pub fn note_starvation(&mut self) {
-        if let Some(commit) = &mut self.committing {
-            commit.has_starved = true;
-        }
+        self.note_wait();
         if self.last.was_futile && self.quota.may_ask() {
             self.is_starving = true;
             let needed = self.quota.parts() + self.target_room();
@@ -462,7 +467,7 @@ impl Space {
             copied_parts,
             ahead_parts,
             share_blocks: plan.share_blocks,
-            has_starved: false,
+            has_waited: false,
             pace: plan.pace,
             has_more: false,
         });
@@ -621,18 +626,17 @@ impl Space {
         }
     }
 
-    /// Hurries the cleaning in flight, if its guest writes too fast for a gentle one.
-    pub fn keep_up_with(&self, load: &Load) {
-        if self.is_guest_fast(load) == Some(true) {
+    /// Asks for a loan if the guest bursts, and hurries the cleaning in flight if it is too gentle for the guest.
+    pub fn keep_up_with(&mut self, load: &Load) {
+        let lasting_parts = self.room(load).saturating_sub(self.cleaners_parts());
+        self.quota.watch(load, lasting_parts);
+        if let Some(commit) = &self.committing
+            && let Some(blocks) = commit.share_blocks
+            && (commit.has_waited
+                || load.active.written_blocks as f64 > MAX_GENTLE_USE * blocks as f64)
+        {
             self.index.hurry();
         }
-    }
-
-    /// It is `None` unless a cleaning is in flight.
-    fn is_guest_fast(&self, load: &Load) -> Option<bool> {
-        let commit = self.committing.as_ref()?;
-        let gentle_blocks = MAX_GENTLE_USE * commit.share_blocks? as f64;
-        Some(commit.has_starved || load.active.written_blocks as f64 > gentle_blocks)
     }
 
     /// When the guest may write more, given what it has written during the commit in flight.
@@ -668,10 +672,10 @@ impl Space {
 
     /// The commit in flight has landed, and this is its usage.
     pub fn end_commit(&mut self, load: &Load, usage: Usage) {
-        if let Some(is_fast) = self.is_guest_fast(load) {
-            self.fast_since = is_fast.then(|| self.fast_since.unwrap_or(self.time()));
-        }
         let commit = self.committing.take().expect("a commit is in flight");
+        if commit.share_blocks.is_some() {
+            self.fast_since = (commit.has_waited).then(|| self.fast_since.unwrap_or(self.time()));
+        }
         if matches!(commit.effort, Effort::Copy(_))
             && usage.is_renewal_due
             && usage.unpinned_blocks <= self.quota.usage().unpinned_blocks
