@@ -70,6 +70,10 @@ impl Registry {
         entry.has_doubtful_name && !entry.name.starts_with(UNNAMED)
     }
 
+    pub(crate) fn doubts_names_of(&self, tenant: &str) -> bool {
+        self.may_doubt_names && (self.volumes_of(Some(tenant), None)).any(|id| self.doubts_name(id))
+    }
+
     pub(crate) fn confirm_name(&mut self, name: &str, id: VolumeId) -> Result<(), Refusal> {
         // A deletion may need a salvage, and has taken the name away.
         let deleted = self.bearers_of(name).find(|&it| it == id);

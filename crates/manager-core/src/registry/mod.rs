@@ -109,6 +109,8 @@ pub struct Registry {
     trash: BTreeSet<VolumeId>,
     /// Those that have just left it for a purge, and whose space is about to come back.
     purges: BTreeSet<VolumeId>,
+    /// While this is false, no volume has a doubtful name.
+    may_doubt_names: bool,
     /// The volumes that have a record from before this term, and whose logs have not been asked since.
     unchecked: BTreeSet<VolumeId>,
     /// The volumes whose epochs of grants may be older than this term.
@@ -186,6 +188,7 @@ impl Registry {
             volume_names: BTreeMap::new(),
             kept_volumes: BTreeSet::new(),
             losing_names: BTreeSet::new(),
+            may_doubt_names: false,
             trash: BTreeSet::new(),
             purges: BTreeSet::new(),
             unchecked: BTreeSet::new(),

@@ -275,6 +275,7 @@ impl Registry {
         }
         self.doubt_claims();
         self.state.doubt_volumes();
+        self.may_doubt_names = true;
         self.review_checks();
         self.want_all();
     }

@@ -417,11 +417,11 @@ impl VolumeEntry {
                 .all(|it| next.snapshot(it.id).is_some() || is_deleted(it.id))
     }
 
-    /// Whether the wishes explain that a proposal is in the trash, or is not. A deletion may have overtaken a restore
-    /// from there, or a purge a deletion.
+    /// Whether the wishes explain that a proposal is in the trash, or is not. A purge may have overtaken the
+    /// deletion.
     pub(crate) fn explains_trash(&self, next: &Volume) -> bool {
         [self.record.trashed_at_seconds, self.trashed_at_seconds].contains(&next.trashed_at_seconds)
-            || self.is_deleted && (self.needs_fence || self.awaits_purge())
+            || self.awaits_purge()
     }
 
     /// Whether some of the volume's latest writes may have less than their full redundancy.

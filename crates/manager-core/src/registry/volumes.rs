@@ -379,6 +379,7 @@ impl Registry {
         self.index_heir(id);
         let entry = &self.state.volumes[&id];
         let volume: &Volume = &entry.record;
+        self.may_doubt_names |= entry.has_doubtful_name;
         if !entry.is_deleted {
             self.volume_names.insert(entry.name.clone(), id);
         }

@@ -363,6 +363,11 @@ pub(crate) fn delete(
     trashed_at_seconds: Option<u64>,
 ) -> Result<VolumeId, Refusal> {
     let id = registry.find_volume_to_change(name)?;
+    // The name would pass for free, while a proposal that gives it to this volume may be on its way.
+    if !registry.volume(id).is_live() {
+        let message = format!("too few servers have confirmed that {name} has left the trash");
+        return Err(Refusal::new(RefusalKind::Unavailable, message).hint("see `stonework status`"));
+    }
     if !force {
         check_detached(name, registry.all_attached(id)).map_err(|it| {
             it.hint(format!(

@@ -116,3 +116,19 @@ fn no_snapshot_is_taken_at_the_greatest_depth() {
     open(&mut world, A, "next");
     check(&mut world, A, "next", &[1, 1]);
 }
+
+#[test]
+fn a_snapshots_reader_hears_nothing_of_commits_and_later_snapshots() {
+    let mut world = World::with_volume(6);
+    world.snap("v@older");
+    world.snap("v@read");
+    world.open_snapshot(B, "v@read");
+    let news = |world: &mut World| world.find(B, "v@read").unwrap().attachment.news;
+    let before = news(&mut world);
+    world.write(A, "v", 0, BLOCK, 2).unwrap();
+    clone_volume(&mut world, "v", "c");
+    world.snap("v@later");
+    assert_eq!(news(&mut world), before);
+    world.unsnap("v@older");
+    assert_ne!(news(&mut world), before);
+}

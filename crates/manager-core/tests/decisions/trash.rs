@@ -228,3 +228,31 @@ fn a_tenant_has_its_quota_back_at_once_and_sees_only_its_own_trash() {
     (world.admin(TenancyRequest::RemoveTenant { name }.into())).unwrap();
     assert_eq!(trash(&mut world), ["v"]);
 }
+
+#[test]
+fn a_volume_is_not_deleted_again_before_it_has_left_the_trash() {
+    let mut world = World::with_volume(6).with_trash(TRASH_TIME);
+    let id = delete(&mut world, "v");
+    world.run(SECOND);
+    world.post("manager", Request::Admin(restoration(id, "w")));
+    let early = world.post("manager", Request::Admin(deletion("w")));
+    assert_eq!(world.answer(early), Err(RefusalKind::Unavailable));
+    world.run(SECOND);
+    delete(&mut world, "w");
+}
+
+#[test]
+fn a_rollback_that_a_deletion_has_overtaken_is_made_in_the_trash() {
+    let mut world = World::with_volume(6).with_trash(TRASH_TIME);
+    world.snap("v@1");
+    clone(&mut world, "v@1", "c").unwrap();
+    world.write(A, "v", 0, BLOCK, 2).unwrap();
+    world.detach("v");
+    let (id, volume, snapshot) = (world.view("v").id, "v".into(), "1".into());
+    world.post("manager", Request::Admin(AdminRequest::RollBack { volume, snapshot }));
+    world.post("manager", Request::Admin(deletion("v")));
+    world.run(SECOND);
+    restore(&mut world, id, "v");
+    open(&mut world, B, "v");
+    check(&mut world, B, "v", &[1]);
+}

@@ -47,6 +47,18 @@ fn is_accepted(written: io::Result<()>) -> bool {
 }
 
 #[test]
+fn an_attach_that_waits_for_a_log_names_the_servers_and_not_the_gateway() {
+    let cluster = cluster_with_disks(&[24; 6]);
+    let mut numbers = 0..;
+    eventually("an attach fails for want of a log", || {
+        let name = format!("v{}", numbers.next().unwrap());
+        cluster.command(&format!("volume create {name} --size 1G")).succeeds();
+        let attach = cluster.command(&format!("volume attach {name} --wait 2")).output();
+        String::from_utf8_lossy(&attach.unwrap().stderr).contains("little room for the logs")
+    });
+}
+
+#[test]
 fn a_live_export_that_gives_way_to_the_guest_names_the_space() {
     let cluster = cluster_with_disks(&[32; 6]);
     let mut disk = cluster.disk();
