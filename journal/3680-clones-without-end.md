@@ -19,6 +19,9 @@ The older pin must have an heir already. A proposal that drops a pin is made onl
 A source that changes between its clones needs a pin for each, so there the manager flattens. The first design flattened each new clone once the source had 128 unnamed pins. That would have copied all 10,000 clones of one image,
 if the image happened to have such a past. So the manager looks for the pins with the fewest heirs instead, and does that when a snapshot is asked for, which is the only thing that needs the room. From 192 on, a further clone of the volume waits, and the last 64 are left to snapshots.
 
+A tenant made 10,000 clones of one detached volume through the API, 16 at a time, on six servers of the dev profile and a heavily loaded machine. None was refused, they kept one pin, and a snapshot then took 0.1 s.
+The first thousand took 21 s and the tenth 94 s. A profile showed the manager going through the tenant's volumes: for doubtful names in each of a clone's requests, and for the quota in two of them. It now does the first only after a restore. The second remains.
+
 ## Depth
 
 | option | why not, or why |

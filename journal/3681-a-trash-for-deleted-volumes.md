@@ -32,3 +32,8 @@ A restore waits until the record says that the volume is in the trash. Otherwise
 The review also runs in the deletion's own turn. On full disks the volume so never enters the trash, and the deletion is exactly what it was.
 
 A volume in the trash costs as much as an idle one, and a tenant at its default rate of changes could delete 200,000 a day. So each tenant keeps ten times as many as it may have.
+
+## What the old tests showed
+
+With the trash turned on, 540 of the manager's 561 tests passed as they were. The others wait for a volume's destruction, so that world has no trash unless a test asks for one. Among the scripts on real processes, all that delete to make room passed.
+Those that failed delete a volume whose disks are lost, and then expect a healthy cluster. If an admin has given the servers up, the volume is now purged. With blank disks it is not, since the former disks may yet come back, and the status says what to do.

@@ -275,9 +275,7 @@ impl TenantRights<'_> {
         use AdminRequest::*;
         let (registry, tenant) = (self.registry, self.tenant);
         // A lost manager may have given such a volume to another tenant.
-        if registry.doubts_names_of(tenant)
-            && !mutant!(tenant_trusts_names)
-        {
+        if registry.doubts_names_of(tenant) && !mutant!(tenant_trusts_names) {
             let message = "since a restore, an admin has yet to confirm the tenant's volumes";
             return Err(Refusal::new(RefusalKind::Unavailable, message));
         }

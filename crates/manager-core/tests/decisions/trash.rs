@@ -249,7 +249,10 @@ fn a_rollback_that_a_deletion_has_overtaken_is_made_in_the_trash() {
     world.write(A, "v", 0, BLOCK, 2).unwrap();
     world.detach("v");
     let (id, volume, snapshot) = (world.view("v").id, "v".into(), "1".into());
-    world.post("manager", Request::Admin(AdminRequest::RollBack { volume, snapshot }));
+    world.post(
+        "manager",
+        Request::Admin(AdminRequest::RollBack { volume, snapshot }),
+    );
     world.post("manager", Request::Admin(deletion("v")));
     world.run(SECOND);
     restore(&mut world, id, "v");

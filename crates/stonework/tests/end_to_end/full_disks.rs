@@ -52,8 +52,12 @@ fn an_attach_that_waits_for_a_log_names_the_servers_and_not_the_gateway() {
     let mut numbers = 0..;
     eventually("an attach fails for want of a log", || {
         let name = format!("v{}", numbers.next().unwrap());
-        cluster.command(&format!("volume create {name} --size 1G")).succeeds();
-        let attach = cluster.command(&format!("volume attach {name} --wait 2")).output();
+        cluster
+            .command(&format!("volume create {name} --size 1G"))
+            .succeeds();
+        let attach = cluster
+            .command(&format!("volume attach {name} --wait 2"))
+            .output();
         String::from_utf8_lossy(&attach.unwrap().stderr).contains("little room for the logs")
     });
 }
