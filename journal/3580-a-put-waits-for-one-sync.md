@@ -56,6 +56,19 @@ Only the second row is beyond the noise, at 17% by the medians. **It does not ma
 
 All six servers share one disk here, which does one thing at a time. So the announcement's write and sync are beside the slot's only in the queue. With a disk for each server they overlap.
 
+## Storing a shallow queue once still loses
+
+We timed 3443's eager rule again with this Put, as bb4d03ff on the branch `lost/server-eager-with-one-sync`. It gathers the writes of any guest that keeps one part's worth in progress. Two clusters of that build took three turns of 1.2 s, on volumes of 64 MiB with room to spare.
+
+| | writes a second, as shipped | eager | CPU for each, µs, as shipped | eager |
+|---|--:|--:|--:|--:|
+| 64 KiB at depth 4 | 1,716; 1,774; 1,694 | 1,236; 1,277; 1,288 | 1,470; 1,466; 1,469 | 1,488; 1,505; 1,488 |
+| 32 KiB at depth 16 | 5,120; 4,936; 5,252 | 3,623; 3,730; 3,827 | 675; 659; 671 | 623; 613; 607 |
+| 64 KiB at depth 16 | 3,837; 3,780; 3,771 | 2,927; 2,761; 2,645 | 1,051; 1,037; 1,000 | 873; 966; 900 |
+| four volumes, 64 KiB at depth 4 | 4,271; 4,690; 4,617 | 4,021; 4,034; 4,088 | 1,135; 1,083; 1,102 | 1,032; 1,023; 980 |
+
+One guest loses about 27% of its rate, where it lost 25 to 42%, and saves up to a tenth of the CPU. A guest of a fixed depth goes at the pace of its latency, and two rounds with signatures are longer than one without. So shallow queues stay in the log.
+
 ## Wrong guesses
 
 - **That a record should end an announcement only if it has all its parts.** Of a torn column a start holds some. The announcement then stayed, and each start would have brought those back after they were freed. Any common part now ends it.
