@@ -20,7 +20,7 @@ A source that changes between its clones needs a pin for each, so there the mana
 if the image happened to have such a past. So the manager looks for the pins with the fewest heirs instead, and does that when a snapshot is asked for, which is the only thing that needs the room. From 192 on, a further clone of the volume waits, and the last 64 are left to snapshots.
 
 A tenant made 10,000 clones of one detached volume through the API, 16 at a time, on six servers of the dev profile and a heavily loaded machine. None was refused, they kept one pin, and a snapshot then took 0.1 s.
-The first thousand took 21 s and the tenth 94 s. A profile showed the manager going through the tenant's volumes: for doubtful names in each of a clone's requests, and for the quota in two of them. It now does the first only after a restore. The second remains.
+The first thousand took 21 s and the tenth 94 s. A profile showed the manager going through the tenant's volumes: for doubtful names in each of a clone's requests, and for the quota in two of them. It now does the first only after a restore, and in one further run the tenth took 50 s. The second remains.
 
 ## Depth
 
