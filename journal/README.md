@@ -516,6 +516,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3582](3582-a-crowded-cache-abridges-its-proofs.md) | A crowded cache abridges its proofs |
 | [3583](3583-one-server-takes-2-gb-a-second.md) | One server takes 2 GB a second |
 | [3600](3600-what-a-bursts-writes-waited-for.md) | What a burst's writes waited for |
+| [3601](3601-room-for-a-burst-that-the-cleaner-cannot-match.md) | Room for a burst that the cleaner cannot match |
 | [3620](3620-a-trim-of-whole-blocks-waits-for-room.md) | A trim of whole blocks waits for room, and does not fail |
 | [3640](3640-a-claim-opens-the-volume.md) | A claim opens the volume |
 | [3641](3641-a-fleets-commit-timer.md) | A fleet's timer of commits |
