@@ -20,6 +20,21 @@ A liar's endless pages thus cost no more memory than an honest report. Pages mus
 
 A response used to wait 50 µs for each volume of the server, which at 10,000 would have made every clone's confirmation take half a second. It now waits that long for each volume that the report has listed.
 
+## 10,000 clones on real processes
+
+Six servers in memory, on a machine with a load average over 100, and an image of 10 GiB. It is one run.
+
+| | |
+|---|---|
+| `volume clone`, 16 at a time | 210 s for all, and 0.3 s for one more |
+| `status` | 0.2 s |
+| idle, ms of CPU in a second | 8 for the manager and 1 for a server, where two volumes took 2 and 1 |
+| memory | 114 MB for the manager and 140 MB for a server, from 42 and 40 |
+| `status --wait-ok` after the manager is killed; after a server is | 0.8 s; 3.0 s |
+| `resume`, after restoring a back-up from before all clones | 43 s, and all were found |
+
+The first, a middle and the last clone read the image's data and took a write, before the restore, and read both after it. The recovery is the slow step: while a server has records that the manager lacks, each of its reports is whole.
+
 ## Tests
 
-The manager's simulated cluster has pages of 1 KiB, so most of its tests send several. The mutants are `forgets_earlier_pages` and `takes_any_page`.
+The manager's simulated cluster has pages of 1 KiB, so most of its tests send several. The mutants are `forgets_earlier_pages` and `takes_any_page`. On real processes, 2,800 clones outlast a restart of the manager.

@@ -24,6 +24,7 @@ mod names;
 mod needs;
 mod new_volumes;
 mod overrides;
+mod overviews;
 mod planner;
 mod probation;
 mod promises;

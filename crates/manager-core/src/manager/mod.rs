@@ -51,6 +51,7 @@ use crate::heartbeats::Heartbeats;
 use crate::listing::Listings;
 use crate::liveness::Liveness;
 use crate::long_polls::{Link, LongPolls};
+use crate::overviews::Overviews;
 use crate::planner::Planner;
 use crate::probation::Probation;
 use crate::quotas::Quotas;
@@ -140,6 +141,7 @@ pub struct Manager {
     rights: Rights,
     suspects: Suspects,
     loads: Loads,
+    overviews: Overviews,
     commands: Vec<StewardCommand>,
     /// The digest of the list that each node was last sent, unless its attachments have had news since. A node
     /// watches again at once, and its list need not be made again for that.
@@ -176,6 +178,7 @@ impl Manager {
             quotas: Quotas::new(&registry),
             upkeep: Upkeep::new(&settings),
             snapshot_sets: SnapshotSets::default(),
+            overviews: Overviews::new(&settings),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
             probation: Probation::new(&registry),
@@ -420,10 +423,15 @@ impl Manager {
         }
     }
 
-    /// It changes nothing. Between two turns it shows only what has been committed, and volumes' records that
+    /// In a fleet it may be a few seconds old. Between two turns it shows only what has been committed, and volumes' records that
     /// their logs have stored as proposals.
-    pub fn overview(&self) -> Overview {
-        self.health(false).overview()
+    pub fn overview(&mut self) -> Overview {
+        let (volumes, now) = (self.registry.kept_volumes().len(), self.liveness.now());
+        self.overviews.recent(now).unwrap_or_else(|| {
+            let overview = self.health(false).overview();
+            self.overviews.keep(&overview, volumes, now);
+            overview
+        })
     }
 
     pub(crate) fn views(&self) -> Views<'_> {

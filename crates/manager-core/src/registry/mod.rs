@@ -111,6 +111,8 @@ pub struct Registry {
     purges: BTreeSet<VolumeId>,
     /// While this is false, no volume has a doubtful name.
     may_doubt_names: bool,
+    /// The volumes that have, or have lately had, a snapshot which ends with its ephemeral client.
+    with_temporary_snapshots: BTreeSet<VolumeId>,
     /// The volumes that have a record from before this term, and whose logs have not been asked since.
     unchecked: BTreeSet<VolumeId>,
     /// The volumes whose epochs of grants may be older than this term.
@@ -191,6 +193,7 @@ impl Registry {
             may_doubt_names: false,
             trash: BTreeSet::new(),
             purges: BTreeSet::new(),
+            with_temporary_snapshots: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             inherited_epochs: BTreeSet::new(),
             group_volumes: (state.groups.keys())

@@ -94,6 +94,7 @@ impl Registry {
             name,
             asked_at_seconds,
         });
+        self.index_temporary_snapshots(volume);
         self.tell_attached(volume);
         id
     }
@@ -155,8 +156,15 @@ impl Registry {
     /// A command that is killed cannot delete the snapshot that it has taken for its own use, and a
     /// recovery forgets both deletions and clients.
     pub(super) fn delete_abandoned_snapshots(&mut self) {
-        for volume in Vec::from_iter(self.volume_names().values().copied()) {
+        for volume in std::mem::take(&mut self.with_temporary_snapshots) {
             self.delete_abandoned_snapshots_of(volume);
+            self.index_temporary_snapshots(volume);
+        }
+    }
+
+    pub(super) fn index_temporary_snapshots(&mut self, volume: VolumeId) {
+        if (self.snapshot_names(volume)).any(|it| is_temporary_snapshot_name(it)) {
+            self.with_temporary_snapshots.insert(volume);
         }
     }
 

@@ -377,6 +377,7 @@ impl Registry {
 
     pub(super) fn index_volume(&mut self, id: VolumeId) {
         self.index_heir(id);
+        self.index_temporary_snapshots(id);
         let entry = &self.state.volumes[&id];
         let volume: &Volume = &entry.record;
         self.may_doubt_names |= entry.has_doubtful_name;

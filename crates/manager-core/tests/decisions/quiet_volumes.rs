@@ -1,5 +1,6 @@
 //! The manager's work follows what changes, and not how many volumes there are. It is counted, and not timed.
 
+use stonework_control::Role;
 use stonework_control::message::AdminRequest;
 
 use crate::world::*;
@@ -7,8 +8,34 @@ use crate::world::*;
 type Work = fn(&mut World);
 
 /// Each begins where the last has ended.
-const WORKS: [(&str, Work); 7] = [
+const WORKS: [(&str, Work); 9] = [
     ("calm minutes", |world| world.run(256 * SECOND)),
+    ("a minute of `top`", |world| {
+        for _ in 0..256 {
+            world.admin(AdminRequest::Overview).unwrap();
+            world.run(SECOND / 4);
+        }
+    }),
+    ("a command's own client", |world| {
+        let (name, key, role) = (
+            String::from("export"),
+            key("export").public(),
+            Role::Ephemeral,
+        );
+        (world.admin(AdminRequest::AddNode {
+            name: name.clone(),
+            key,
+            role,
+        }))
+        .unwrap();
+        world
+            .admin(AdminRequest::RemoveNode {
+                name,
+                force: false,
+                revoke: false,
+            })
+            .unwrap();
+    }),
     ("a creation", |world| {
         drop(world.create("new", MIB).unwrap())
     }),
