@@ -14,6 +14,7 @@
 | Placing a volume | Three passes over all 2,400 groups, with a lookup for each member. That was over half of the loop. | One pass, and then a flat list. |
 | An overview, for `top`, the page and the metrics | All volumes, for each viewer and each second. | One is kept for 3.8 s at 40,000 volumes, and not at all below 2,048. |
 | The end of a command's own client | It searched all volumes for its snapshot. | An index. |
+| An admin's name, for the audit trail | Each request searched all nodes: a fifth of the loop while a real fleet's volumes were created. | An index. |
 | A group's new record, at a server | It searched all records, deleted ones too. | An index. |
 
 Reviews, checks of logs and recalls of loans already took a bounded number of volumes in turn. Ballots, exposures, releases and holds look only at what is open.

@@ -35,7 +35,13 @@ No commit was lost. With 5,000 volumes the last four were 4.9, 5.5, 6.0 and 7.7 
 We have no figure of the earlier build under the same conditions, and none for each change by itself: the earlier lab gave up whenever an opening had to wait. Its last figure was 18 s, with 1,250 hosts on a busy machine.
 With a load average of 200, where the manager got 0.4 cores, the reading took 5.6 s and the servers 13 s, and commits that were behind already waited for 55 s.
 
+## Descriptors
+
+On separate machines, real hosts have several links each. A leader with 20,000 descriptors had 19,973 in use, and then lost the lead with no fault. Its 15,000 links and 4,096 handshakes left none to spare, and we suspect, without its log, that it could not dial etcd.
+It now accepts no connection beyond seven eighths of its descriptors.
+
 ## What remains
 
+- In that fleet's first run, which was overloaded and short of descriptors, the standby led after 7 s and had heard all servers after 19 s.
 - A leader that gets SIGTERM hands over before anybody has read ahead. That failover saves the lease, and pays for the reading and the handshakes.
 - A machine that dies resets no connection. Its callers then notice after 5 to 6 s, and a watch after its wait besides. That was not timed.

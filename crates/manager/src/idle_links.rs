@@ -9,9 +9,19 @@ use std::collections::{BTreeMap, HashMap};
 use rustix::process::{Resource, getrlimit};
 use stonework_net::LinkId;
 
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// A quarter of the descriptors are left for handshakes, the steward's links and files.
 pub(crate) fn max_links() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3
+    descriptors() / 4 * 3
+}
+
+/// The links and the handshakes together. A fleet's handshakes could otherwise take all that is left, and a manager
+/// that cannot dial etcd loses the lead.
+pub(crate) fn max_connections() -> usize {
+    (descriptors() / 8 * 7).try_into().unwrap_or(usize::MAX)
 }
 
 /// The links that have had their response, and have not asked again.

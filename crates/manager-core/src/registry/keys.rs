@@ -80,8 +80,8 @@ impl Registry {
             Some(Principal::Server(id)) => self.state.servers[id].name.clone(),
             Some(Principal::Node(name)) => name.clone(),
             Some(Principal::Admin) => {
-                let named = self.state.nodes.iter().find(|(_, node)| node.key == *key);
-                named.map_or_else(|| format!("the admin {key}"), |(name, _)| name.clone())
+                let named = self.node_names.get(key).cloned();
+                named.unwrap_or_else(|| format!("the admin {key}"))
             }
             None if *key == self.key.public() => "the manager".into(),
             None => self

@@ -97,6 +97,8 @@ pub struct Registry {
     pub(crate) overrides: Overrides,
 
     principals: HashMap<PublicKey, Principal>,
+    /// The last name of each node's key. An admin's principal has none, since it need not be a node.
+    node_names: HashMap<PublicKey, String>,
     /// The `admins` of the manager's file, which is no part of any copy of the state.
     listed_admins: Vec<PublicKey>,
     /// The volumes that are not deleted.
@@ -185,6 +187,9 @@ impl Registry {
             overrides: Overrides::default(),
             principals: everyone
                 .filter(|(key, _)| !state.retired_keys.contains_key(key))
+                .collect(),
+            node_names: (state.nodes.iter())
+                .map(|(name, node)| (node.key, name.clone()))
                 .collect(),
             listed_admins: admins.to_vec(),
             volume_names: BTreeMap::new(),

@@ -43,6 +43,7 @@ impl Registry {
     pub(crate) fn add_node(&mut self, name: String, key: PublicKey, role: Role) {
         self.principals.insert(key, Principal::of_node(&name, role));
         self.node_attachments.entry(name.clone()).or_default();
+        self.node_names.insert(key, name.clone());
         self.state.nodes.insert(name, NodeEntry { key, role });
     }
 
@@ -63,6 +64,7 @@ impl Registry {
             self.delete_abandoned_snapshots();
         }
         self.principals.remove(&node.key);
+        self.node_names.remove(&node.key);
         self.events.push(Event::NodeRemoved {
             node: name.into(),
             key: node.key,
@@ -87,6 +89,7 @@ impl Registry {
         if let Some(Principal::Node(name)) = self.principals.get_mut(&node.key) {
             name.clone_from(&new);
         }
+        self.node_names.insert(node.key, new.clone());
         self.state.nodes.insert(new.clone(), node);
         self.events.push(Event::NodeRenamed {
             old: old.into(),
