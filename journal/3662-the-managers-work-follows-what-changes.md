@@ -20,7 +20,10 @@
 Reviews, checks of logs and recalls of loans already took a bounded number of volumes in turn. Ballots, exposures, releases and holds look only at what is open.
 
 **These still look at all volumes:** a status and a check of the servers, which must be of one moment; the confirmation of a revocation, and a salvage, which are rare; and each watch, at its own host's.
-An overview at the full counts still holds the loop for about 0.4 s. Keeping each group's health up to date by marks, as the servers do, would end that. It was not built, since health also depends on time and on every server's state, and a missing mark would be a silent lie to an admin.
+An overview at the full counts held the loop for about 0.4 s.
+We had profiled only a healthy fleet at 4+2. On separate machines at 16+4, one status of a degraded fleet took over 5 s, in working out the progress of every lagging shard on one thread, and the standby took over.
+The progress is now that of 256 shards at most, where it was up to 14,400. That was not timed again.
+Keeping each group's health up to date by marks, as the servers do, would end that. It was not built, since health also depends on time and on every server's state, and a missing mark would be a silent lie to an admin.
 
 ## The guard
 

@@ -525,6 +525,10 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3644](3644-the-rest-of-a-hosts-restart.md) | The rest of a fleet's restart |
 | [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
 | [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
+| [3662](3662-the-managers-work-follows-what-changes.md) | The manager's work follows what changes |
+| [3663](3663-a-standby-gets-ready-during-the-lease.md) | A standby gets ready during the lease |
+| [3664](3664-ten-minutes-without-a-manager-on-real-processes.md) | Ten minutes without a manager, on real processes |
+| [3665](3665-why-a-volume-with-data-stays-where-it-is.md) | Why a volume with data stays where it is |
 | [3680](3680-clones-without-end.md) | Clones without end |
 | [3681](3681-a-trash-for-deleted-volumes.md) | A trash for deleted volumes |
 | [3682](3682-snapshots-of-several-volumes.md) | Snapshots of several volumes at one point |

@@ -30,6 +30,10 @@ use crate::registry::{Intent, Registry, log_members, members};
 use crate::requests::backups;
 use crate::{names, quotas, small_disks};
 
+/// The progress is that of so many lagging shards at most. After a power cut all of a fleet's lag, and a look at each
+/// of their volumes would hold the loop until another manager took over.
+const MAX_MEASURED_SHARDS: usize = 256;
+
 /// The longest list in a status.
 const MAX_LISTED: usize = 1000;
 const NEW_DISK_NOTED_FOR: Duration = Duration::from_secs(10 * 60);
@@ -720,7 +724,8 @@ impl<'a> HealthReport<'a> {
         let groups = self.registry.all_groups();
         let shards = groups.flat_map(|group| members(group).map(move |server| (group, server)));
         let lagging = shards.filter(|&(group, server)| !self.is_whole(server, group));
-        mean_permille(lagging.map(|(group, server)| self.member_permille(group, server)))
+        let sample = lagging.step_by(self.lagging.len().div_ceil(MAX_MEASURED_SHARDS).max(1));
+        mean_permille(sample.map(|(group, server)| self.member_permille(group, server)))
     }
 
     /// How much of the group's committed parts the member has, with those that only snapshots keep.
