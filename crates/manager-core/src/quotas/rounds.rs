@@ -26,9 +26,12 @@ const RECLAIMING_PATIENCE: Duration = Duration::from_secs(120);
 const ROUNDS_PER_SERVER: usize = 8;
 const SLOW_ROUND: Duration = Duration::from_secs(3);
 
-/// The holders are offered their room ahead again once no round has run for this long, so many in a review.
+/// The holders are offered their room ahead again once no round has run for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
-const OFFERS_PER_REVIEW: usize = 64;
+
+/// Each offer brings a petition, and a whole fleet's would queue ahead of the guests' commits.
+const OFFERS_AT_ONCE: usize = 64;
+const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Round {
     /// The fewest parts that its commits have had in this round, and since when.
@@ -52,9 +55,9 @@ pub(super) struct Rounds {
     needs: BTreeMap<VolumeId, u64>,
     /// The spare parts that each of these volumes has lately failed to give back.
     unyielding: BTreeMap<VolumeId, u64>,
-    /// The holders that have had to give up their room ahead, and when any round last ran.
+    /// The holders that have had to give up their room ahead, and when the next are offered it again.
     stripped: BTreeSet<VolumeId>,
-    pressed_at: Option<Instant>,
+    offer_at: Option<Instant>,
 }
 
 impl Rounds {
@@ -180,13 +183,14 @@ impl Rounds {
                 self.stripped.insert(id);
                 registry.demand_of_loan(id, LoanDemand::Recall(0));
             }
-            self.pressed_at = Some(now);
+            self.offer_at = Some(now + QUIET_TIME);
         }
         registry.want_cleanings(cleanings);
 
         // Otherwise another tenant's passing need would leave a quiet guest unable to write while no manager runs.
-        if self.pressed_at.is_some_and(|at| at + QUIET_TIME <= now) {
-            for id in std::iter::from_fn(|| self.stripped.pop_first()).take(OFFERS_PER_REVIEW) {
+        if self.offer_at.is_some_and(|at| at <= now) {
+            self.offer_at = Some(now + OFFER_INTERVAL);
+            for id in std::iter::from_fn(|| self.stripped.pop_first()).take(OFFERS_AT_ONCE) {
                 if registry.volume(id).user.is_some() {
                     registry.demand_of_loan(id, LoanDemand::Offer);
                 }
