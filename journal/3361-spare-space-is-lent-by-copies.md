@@ -71,6 +71,7 @@ The rows then followed one another. The copies are the gateway's count. The scri
 | … the MiB that it wrote then | 306, 360, 343 | 807, 880, 881 |
 | 256 volumes of 64 MiB, a provider's load at 8,000, copies in its first 9 s | none, 1.27, 1.29 | 1.03, 1.26, 1.25 |
 
+- **Each row replayed the same requests, so all but the first of each kind are too low.** [Journal 3623](3623-copies-at-a-steady-state.md) has the true figures.
 - The main load's copies were still falling with both builds, so these are no steady state, and cannot be set beside figures of longer runs.
 - **The target of 0.6 for 256 volumes is not shown.** Those runs ended at their time limit, while the loans were still moving. Their disks had each volume's fixed charge on top of twice the data.
 - The loan for a burst was not measured by itself. Ten minutes without a manager were played only beside the simulated manager.

@@ -518,6 +518,10 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3600](3600-what-a-bursts-writes-waited-for.md) | What a burst's writes waited for |
 | [3601](3601-room-for-a-burst-that-the-cleaner-cannot-match.md) | Room for a burst that the cleaner cannot match |
 | [3620](3620-a-trim-of-whole-blocks-waits-for-room.md) | A trim of whole blocks waits for room, and does not fail |
+| [3621](3621-what-a-stored-and-a-copied-byte-cost.md) | What a stored and a copied byte cost |
+| [3622](3622-one-reserve-for-all-bursts.md) | One reserve for all bursts |
+| [3623](3623-copies-at-a-steady-state.md) | Copies at a steady state |
+| [3624](3624-the-codes-on-the-same-disks.md) | The codes on the same disks |
 | [3640](3640-a-claim-opens-the-volume.md) | A claim opens the volume |
 | [3641](3641-a-fleets-commit-timer.md) | A fleet's timer of commits |
 | [3642](3642-a-window-of-repairs-by-the-servers.md) | The window of repairs goes by the number of servers |
