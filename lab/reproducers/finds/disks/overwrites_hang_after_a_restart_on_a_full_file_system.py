@@ -54,12 +54,13 @@ def play():
     ) as c:
         taken = lambda index: os.stat(f"{c.d}/disk{index}/slots-0").st_blocks * 512
         assert not write_all(Nbd(c.volume("older", "4G")), "older", OLDER_BYTES)
-        uri = c.volume("v", "4G")
-        assert not write_all(Nbd(uri), 0)
+        assert not write_all(Nbd(c.volume("v", "4G")), 0)
         before = taken(0)
+        # A holder that has just been writing may borrow the space that is freed, and the servers would then keep it.
+        c.sh("volume", "detach", "v")
         c.sh("volume", "delete", "older", "--force")
         c.wait(lambda: max(taken(0), taken(1)) < before - 32 * M)
-        c.sh("status", "--wait-ok", 60)
+        uri = c.attach_unchanged("v")
         time.sleep(1)
 
         for point in c.mounts:
