@@ -64,7 +64,7 @@ What was left under the provider's load is [one long burst](3601-room-for-a-burs
 ## Reads behind writes
 
 A connection is not read while it has 1,024 requests, or its volume's share of the gateway's memory, in progress. At the busiest volume's peak that takes a stall of about 0.2 s. One earlier run shows it: its writes took 311 ms, its reads 87, and even its flushes, which ask no server, 83.
-In the runs above, the reads that were slow inside the volume account for the whole tail: of 24,000, about 160 took 8 ms or more there, and the slowest 19 and 22. So none of it was a wait behind writes.
+In the runs above, the reads that were slow inside the volume account for the whole tail: of 24,000, about 160 took 8 ms or more there, and the slowest 19 and 22. So none of it was a wait behind writes. [On a slow machine](3601-room-for-a-burst-that-the-cleaner-cannot-match.md#on-a-slow-machine) most of it is.
 A client with a bounded queue still cannot send a read while waiting writes fill that queue, and only the end of those waits helps it.
 
 ## What gained nothing

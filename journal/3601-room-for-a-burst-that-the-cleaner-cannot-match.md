@@ -31,4 +31,19 @@ A volume keeps room for **what a second of its bursts writes beyond 64 MB/s,** o
 - A guest that stays fast gets none after a few seconds. The cleaner must keep up with it in any case, and does so best with the least free room.
 
 The 64 MB/s are a constant, from this one disk. A faster cluster keeps some room that it does not need, and on a slower one a burst may still wait.
-This narrower form was derived from the runs above, and was not itself timed against the first column.
+
+## On a slow machine
+
+This narrower form was derived from the runs above, and **its own gain is not shown.** The probe 8e7a1e63, on the branch `lost/tails-probe`, ran with and without it, on two seeds. But that VM's host withheld CPU, the ageing ran at half its earlier rate, and the median Put with its notice took 19 to 51 ms, not 7.
+
+| | without; with, seed 1 | without; with, seed 2 |
+|---|--:|--:|
+| CPU-seconds that the host withheld | 64; 131 | 61; 8 |
+| seconds of waits for space and the pace | 3.3; 12.0 | 14.8; 3.5 |
+| p99.9 of reads, ms | 241; 1,440 | 350; 277 |
+| … of writes | 1,127; 1,710 | 2,019; 1,011 |
+
+The runs follow the machine and not the switch. They do show two things that are open.
+
+- **Where a commit takes half a second, writes still wait for it,** in quiet volumes too, which keep room for only 0.2 s of their guest's bursts. That room does not follow how long the commits take.
+- **Reads then wait behind their connection's writes.** No read took more than 101 ms inside its volume, so at least two thirds of the reads' p99.9 was that wait.
