@@ -337,9 +337,9 @@ impl ManagerClient {
 
     /// The volume, if it is in the trash.
     pub fn show_trashed(&mut self, id: VolumeId) -> Result<Option<TrashView>, Error> {
-        match reply!(self.admin(TrashRequest::Show(id).into()), Trash) {
+        match self.admin(TrashRequest::Show(id).into()) {
             Err(error) if error.refusal() == Some(RefusalKind::NotFound) => Ok(None),
-            shown => shown.map(|mut it| it.pop()),
+            shown => reply!(shown, Trash).map(|mut it| it.pop()),
         }
     }
 

@@ -70,6 +70,10 @@ fn the_command_tells_namesakes_apart_and_the_trash_empties_in_time() {
     run("trash purge --all");
     assert_eq!(trashed(), 0);
 
+    let id = cluster.command("volume create new --size 1M --json").json()["id"].clone();
+    assert!(run(&format!("volume delete new={id} --purge")).contains("for good"));
+    assert_eq!(trashed(), 0);
+
     run("volume delete back --force");
     cluster.stop("manager").unwrap();
     let manager = cluster.node("manager").unwrap();
