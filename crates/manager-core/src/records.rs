@@ -847,6 +847,7 @@ impl Parts<'_> {
                 let is_new = self.registry.note_claim(own, incarnation, after);
                 let opens = matches!(ticket.petition, Petition::ClaimAndOpen { .. })
                     && may_open
+                    && !self.registry.is_held_still(id)
                     && (is_new || mutant!(late_claim_opens));
                 let key = ticket.key;
                 self.claim(&volume, opens.then_some(User { key, incarnation }))
