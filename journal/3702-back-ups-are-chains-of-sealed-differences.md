@@ -39,3 +39,23 @@ A thread of the manager would put all volumes' bytes through its machine. So a s
 Only an admin may ask for a back-up. With `keep_last`, a stolen tenant's token could otherwise push out the whole history.
 
 The snapshot that stays for the next comparison makes overwrites need new space. Nobody has chosen that for the guest, so the manager deletes it on full disks, as it does an export's.
+
+## A wrong guess
+
+The first version judged all back-ups under a name together, and let a new volume of that name push the old one's out. An independent test, by a model, showed what that means: delete a volume by mistake, let the platform make it again, and two empty back-ups prune the good ones.
+Each manifest now names its cluster and its volume's id, and each volume is pruned by itself.
+
+## The rates
+
+One volume with 2 GiB of random data, on six servers in memory. The cluster, the command and SeaweedFS shared 12 cores, in the dev profile, with 8 pieces in flight. The machine's other cores were busy.
+
+| | seconds |
+|---|--:|
+| `volume export` into memory | 1.96; 1.45; 1.83 |
+| a full back-up, in turns with that | 8.60; 3.51; 3.36 |
+| an increment with no change, of a volume of 1 TiB | 0.10 |
+| … with 5,000 scattered blocks, which is 19.5 MiB | 0.36 |
+| `verify`; `restore` | 0.67; 2.21 |
+
+**A full back-up had about half of an export's rate, and the target is 0.8.** SeaweedFS took 47% of the 12 cores, more than half of that for MD5, and the command about 13%. In the first run SeaweedFS also made its files.
+With a quarter of the cores idle, we raised the pieces in flight to 16. That is not timed, and neither is a bucket that has cores of its own.

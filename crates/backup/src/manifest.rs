@@ -39,6 +39,10 @@ impl FromStr for BackupId {
 pub struct Disk {
     /// The volume's name, which decides the series.
     pub name: String,
+    /// The key of its cluster's manager.
+    pub cluster: [u8; 32],
+    /// Its id in that cluster.
+    pub id: u64,
     /// Its size.
     pub size_bytes: u64,
     /// Its block size.
@@ -47,6 +51,13 @@ pub struct Disk {
     pub taken_at_seconds: u64,
     /// That snapshot's identity, by which the next back-up finds what to compare with.
     pub snapshot: [u8; 32],
+}
+
+impl Disk {
+    /// Whether both are of one volume, and not only of one name.
+    pub fn is_same_volume(&self, other: &Self) -> bool {
+        (self.cluster, self.id) == (other.cluster, other.id)
+    }
 }
 
 /// A back-up that has ended.

@@ -156,6 +156,11 @@ impl Repository {
         Ok(expired.len())
     }
 
+    /// Deletes the back-ups [of former volumes](Series::of_former_volumes).
+    pub fn delete_former(&self, series: &Series) -> Result<()> {
+        self.delete(series, &series.of_former_volumes(), series.highest_number())
+    }
+
     /// Deletes all back-ups of a series. One that is running then fails.
     pub fn delete_all(&self, series: &Series) -> Result<()> {
         let all = Vec::from_iter(series.manifests.keys().rev().copied());

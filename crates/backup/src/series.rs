@@ -81,26 +81,42 @@ impl Series {
         (self.manifests.keys().next_back()).map_or(0, |it| it.number)
     }
 
+    /// The back-ups of other volumes than the newest one's, children before their parents.
+    pub fn of_former_volumes(&self) -> Vec<BackupId> {
+        let newest = self.backups().next_back();
+        let is_former =
+            |it: &&Manifest| newest.is_some_and(|newest| !it.disk.is_same_volume(&newest.disk));
+        self.backups()
+            .rev()
+            .filter(is_former)
+            .map(|it| it.id)
+            .collect()
+    }
+
     /// The back-ups that may go, children before their parents.
     ///
-    /// Age is counted from the newest back-up, so neither a wrong clock nor a long run of failures can empty
-    /// the series. One that cannot be restored counts for nothing, but stays while an older one does, since
+    /// Each volume that has had the name is judged alone, so a new one pushes out none of a former one's.
+    /// Age is counted from its newest back-up, so neither a wrong clock nor a long run of failures can
+    /// take them all. One that cannot be restored counts for nothing, but stays while an older one does, since
     /// the bucket may yet give its manifests right.
     pub(crate) fn expired(&self, retention: Retention) -> Vec<BackupId> {
         let chains = Vec::from_iter(self.backups().rev().filter_map(|it| self.chain(it).ok()));
         let whole = Vec::from_iter(chains.iter().filter_map(|it| it.last().copied()));
-        let Some(newest) = whole.first() else {
-            return Vec::new();
-        };
 
-        let is_wanted = |rank, backup: &Manifest| {
+        let is_wanted = |backup: &Manifest| {
+            let own = || {
+                whole
+                    .iter()
+                    .filter(|it| it.disk.is_same_volume(&backup.disk))
+            };
+            let newest = own().next().expect("it is one of them");
             let (now, then) = (newest.disk.taken_at_seconds, backup.disk.taken_at_seconds);
-            rank < retention.last
+            own().take(retention.last).any(|it| it.id == backup.id)
                 || now.saturating_sub(then) < retention.within_seconds
                 || backup.id.number == newest.id.number
         };
-        let wanted = (chains.iter().enumerate()).filter(|&(rank, _)| is_wanted(rank, whole[rank]));
-        let kept = BTreeSet::from_iter(wanted.flat_map(|(_, chain)| chain).map(|it| it.id));
+        let wanted = chains.iter().zip(&whole).filter(|(_, it)| is_wanted(it));
+        let kept = BTreeSet::from_iter(wanted.flat_map(|(chain, _)| chain).map(|it| it.id));
 
         let is_expired = |id: &BackupId| match whole.iter().any(|it| it.id == *id) {
             true => !kept.contains(id),

@@ -26,6 +26,8 @@ fn secret() -> Secret {
 fn disk(taken_at_seconds: u64) -> Disk {
     Disk {
         name: NAME.into(),
+        cluster: [8; 32],
+        id: 1,
         size_bytes: 1 << 30,
         block_bytes: 4096,
         taken_at_seconds,
@@ -168,6 +170,34 @@ fn a_pruning_keeps_what_the_wanted_back_ups_build_on() {
 
     site.repository.delete_all(&site.series()).unwrap();
     assert_eq!(site.objects().len(), 1);
+}
+
+#[test]
+fn a_new_volume_of_the_same_name_pushes_out_none_of_the_old_ones_back_ups() {
+    let site = Site::new();
+    let volumes = [(8, 1), (8, 1), (8, 1), (8, 2), (9, 1), (9, 1), (9, 1)];
+    for (time, (cluster, id)) in (0..).step_by(100).zip(volumes) {
+        let cluster = [cluster; 32];
+        let disk = Disk {
+            cluster,
+            id,
+            ..disk(time)
+        };
+        site.repository
+            .finish(site.upload(b"stream"), disk, true)
+            .unwrap();
+    }
+
+    assert_eq!(site.prune(keep_last(2)), [2, 3, 4, 6, 7]);
+    let within = Retention {
+        last: 0,
+        within_seconds: 1,
+    };
+    assert_eq!(site.prune(within), [3, 4, 7]);
+
+    site.repository.delete_former(&site.series()).unwrap();
+    assert_eq!(site.prune(Retention::ALL), [7]);
+    assert_eq!(site.objects().len(), 1 + 2);
 }
 
 #[test]

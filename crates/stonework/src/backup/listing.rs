@@ -14,6 +14,8 @@ use crate::output::table;
 #[derive(Serialize)]
 pub struct Listed<'a> {
     pub volume: &'a str,
+    /// Tells apart the volumes that have had the name.
+    volume_id: u64,
     pub number: u64,
     taken_at_seconds: u64,
     size_bytes: u64,
@@ -28,6 +30,7 @@ impl<'a> Listed<'a> {
     pub fn new(backup: &'a Manifest, has_chain: bool) -> Self {
         Self {
             volume: &backup.disk.name,
+            volume_id: backup.disk.id,
             number: backup.id.number,
             taken_at_seconds: backup.disk.taken_at_seconds,
             size_bytes: backup.disk.size_bytes,
@@ -72,6 +75,7 @@ pub fn list(admin: &Admin, all: &[Series]) -> Result<()> {
     let row = |it: &Listed| {
         [
             it.volume.into(),
+            it.volume_id.to_string(),
             it.number.to_string(),
             it.time(),
             Size(it.size_bytes).to_string(),
@@ -79,7 +83,7 @@ pub fn list(admin: &Admin, all: &[Series]) -> Result<()> {
             Size(it.stored_bytes).rounded(),
         ]
     };
-    let headings = ["VOLUME", "NUMBER", "TAKEN", "SIZE", "KIND", "STORED"];
+    let headings = ["VOLUME", "ID", "NUMBER", "TAKEN", "SIZE", "KIND", "STORED"];
     admin.print(&listed, |all| table(headings, all.iter().map(row)))?;
 
     let damaged = all.iter().flat_map(Series::damaged).count();

@@ -87,6 +87,9 @@ enum Command {
     Delete {
         /// The name
         volume: String,
+        /// Only those of the volumes that had the name before the newest back-up's
+        #[arg(long)]
+        former: bool,
         #[command(flatten)]
         prompt: Prompt,
     },
@@ -134,7 +137,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             code,
         } => restore(admin, &settings()?.open()?, choice, new_name, code),
         Command::Prune { volume } => prune(admin, &settings()?, volume),
-        Command::Delete { volume, prompt } => delete(admin, &settings()?.open()?, &volume, &prompt),
+        Command::Delete {
+            volume,
+            former,
+            prompt,
+        } => delete(admin, &settings()?.open()?, &volume, former, &prompt),
     }
 }
 
@@ -232,14 +239,26 @@ fn prune(admin: &Admin, settings: &Settings, volume: Option<String>) -> Result<(
     })
 }
 
-fn delete(admin: &Admin, repository: &Repository, volume: &str, prompt: &Prompt) -> Result<()> {
+fn delete(
+    admin: &Admin,
+    repository: &Repository,
+    volume: &str,
+    only_former: bool,
+    prompt: &Prompt,
+) -> Result<()> {
     let series = repository.series(volume)?;
-    let count = series.backups().count();
+    let count = match only_former {
+        true => series.of_former_volumes().len(),
+        false => series.backups().count(),
+    };
     prompt.confirm(
         admin,
-        &format!("Destroy all {count} back-ups of {volume} for good?"),
+        &format!("Destroy {count} back-ups of {volume} for good?"),
     )?;
-    repository.delete_all(&series)?;
+    match only_former {
+        true => repository.delete_former(&series)?,
+        false => repository.delete_all(&series)?,
+    }
     admin.print(&json!({ "deleted": count }), |_| {
         say!("back-ups deleted: {count}")
     })

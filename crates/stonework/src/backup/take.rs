@@ -98,6 +98,8 @@ impl Backup<'_> {
 
         let disk = Disk {
             name: self.volume.name.clone(),
+            cluster: self.config.manager.key.0,
+            id: self.volume.id.0,
             size_bytes: volume.size_bytes(),
             block_bytes: volume.block_bytes(),
             taken_at_seconds: snapshot.taken_at_seconds,
