@@ -511,6 +511,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3560](3560-the-tls-of-a-session-that-has-moved.md) | The TLS of a session that has moved |
 | [3561](3561-a-small-request-stays-on-its-worker.md) | A small request stays on its worker, unless that has most of the load |
 | [3562](3562-what-a-request-costs-on-its-host.md) | What a request costs on its host, and five ideas that gained nothing |
+| [3563](3563-a-read-goes-round-a-paused-server-at-once.md) | A read can go round a paused server at once |
 | [3580](3580-a-put-waits-for-one-sync.md) | A Put waits for one sync |
 | [3581](3581-what-the-disk-and-the-loop-add-to-a-request.md) | What the disk and the loop add to a request |
 | [3582](3582-a-crowded-cache-abridges-its-proofs.md) | A crowded cache abridges its proofs |
