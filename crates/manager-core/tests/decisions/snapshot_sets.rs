@@ -122,3 +122,27 @@ fn a_bad_set_takes_nothing_and_only_a_set_passes_for_done() {
     }
     assert_eq!(world.snapshots("v").len(), 2);
 }
+
+#[test]
+fn a_host_that_restarts_amid_a_set_writes_nothing_until_all_are_pinned() {
+    let (mut world, only_ws) = world_with_two();
+    let slow = world.log_of("v");
+    (only_ws.iter().chain(&slow)).for_each(|&it| world.servers[it].is_deaf = true);
+    world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+    world.run(SECOND);
+
+    // The new process's claim waits behind the fence, and asks to open the volume too.
+    world.hold(A, "v");
+    world.run(SECOND / 10);
+    (slow.iter()).for_each(|&it| world.servers[it].is_deaf = false);
+    world.run(3 * SECOND);
+    let later = world.request(A, "v", write(2));
+    world.run(3 * SECOND);
+    assert!(
+        !later.is_finished(),
+        "a promise is broken: Wrong: v is written while w@s is pending"
+    );
+
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = false);
+    world.wait_for(later).unwrap();
+}
