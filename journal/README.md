@@ -526,7 +526,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3640](3640-a-claim-opens-the-volume.md) | A claim opens the volume |
 | [3641](3641-a-fleets-commit-timer.md) | A fleet's timer of commits |
 | [3642](3642-a-window-of-repairs-by-the-servers.md) | The window of repairs goes by the number of servers |
-| [3643](3643-the-full-counts-come-back.md) | The full counts, through every fault |
+| [3643](3643-the-full-counts-come-back.md) | The full counts at the default code |
 | [3644](3644-the-rest-of-a-hosts-restart.md) | The rest of a fleet's restart |
 | [3660](3660-a-report-comes-in-pages.md) | A report comes in pages |
 | [3661](3661-deadlines-slow-down-under-load.md) | Deadlines slow down under load |
