@@ -195,9 +195,13 @@ fn a_volume_that_bursts_gets_a_loan_before_its_first_commit() {
 #[test]
 fn after_a_burst_the_servers_keep_room_free_for_the_next() {
     let (mut world, names) = (lived_in(), ["a", "b", "c", "d"]);
+    // Each commit moves the figure by some parts, so this is a mean.
     let free_parts = |world: &mut World| {
-        churn(world, &names, 40);
-        world.servers[0].usage.slots * 97 / 100 - world.promised_parts(0)
+        let samples = (0..8).map(|_| {
+            churn(world, &names, 5);
+            world.servers[0].usage.slots * 97 / 100 - world.promised_parts(0)
+        });
+        samples.sum::<u64>() / 8
     };
     let before = free_parts(&mut world);
 
@@ -209,7 +213,7 @@ fn after_a_burst_the_servers_keep_room_free_for_the_next() {
     world.petition(B, &attachment, room).unwrap();
     let after = free_parts(&mut world);
     assert!(
-        after >= before + 5,
+        after >= before + 8,
         "a promise is broken: Stall: {before} parts were free before a burst, and {after} after it"
     );
 }
