@@ -541,4 +541,5 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3700](3700-a-busy-files-size-is-pushed-to-the-kernel.md) | A busy claim's size is pushed to the kernel |
 | [3701](3701-the-benchmark-after-the-crew-and-the-loans.md) | The benchmark and the profile after the crew and the loans |
 | [3702](3702-back-ups-are-chains-of-sealed-differences.md) | Back-ups are chains of sealed differences |
+| [3703](3703-the-benchmark-after-the-pace-and-the-one-sync.md) | The benchmark after the pace and the one sync |
 | [3740](3740-puts-the-trash-sets-and-back-ups-on-real-processes.md) | Puts, the trash, sets and back-ups on real processes |
