@@ -14,6 +14,8 @@ mod volumes;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use stonework_map::{BadRecord, Declined, NodeKey, PublicKey, Signed, WrongKey};
@@ -125,8 +127,10 @@ pub struct ManagerClient {
     timeout: Duration,
     max_volumes: Option<u32>,
     link: Option<Connection>,
-    /// The address to try first, which is the last that worked.
+    /// The address that is being tried, or that the link goes to.
     preferred: usize,
+    /// The last address that has answered this client or a clone, which a new link tries first.
+    leader: Arc<AtomicUsize>,
     /// The idempotency key of the last change that it has sent.
     last_change: u128,
     /// See [`Self::keep_to`].
@@ -146,6 +150,7 @@ impl Clone for ManagerClient {
             key: self.key.clone(),
             manager: self.manager.clone(),
             link: None,
+            leader: self.leader.clone(),
             watched: Default::default(),
             subjects: self.subjects.clone(),
             greeting: self.greeting.clone(),
@@ -166,6 +171,7 @@ impl ManagerClient {
             link: None,
             watched: Default::default(),
             preferred: 0,
+            leader: Arc::default(),
             last_change: 0,
             subjects: BTreeMap::new(),
             greeting: Greeting::new(None),
@@ -221,6 +227,9 @@ impl ManagerClient {
         // When a manager last said that another leads or is about to.
         let mut promised_at = started;
         let mut handshakes = Handshakes::default();
+        if self.link.is_none() {
+            self.preferred = self.leader.load(Ordering::Relaxed);
+        }
         let waiting = held.is_zero().then(|| {
             let addresses = self.manager.addresses.join(" or ");
             Waiting::because(format!("the manager at {addresses} has not answered"))
@@ -259,7 +268,10 @@ impl ManagerClient {
                         failure = self.unreachable(reason);
                     }
                     Err(Error::Unreachable { .. }) => {}
-                    result => return result,
+                    result => {
+                        self.leader.store(self.preferred, Ordering::Relaxed);
+                        return result;
+                    }
                 }
                 self.link = None;
                 self.preferred = (self.preferred + 1) % count;

@@ -87,6 +87,9 @@ impl Promises {
         target_parts: u64,
         purpose: Purpose,
     ) -> Vec<ServerId> {
+        if target_parts <= quota_parts(next) {
+            return Vec::new();
+        }
         let mut left = self.left_parts(registry, next, purpose);
         raise_within(registry, next, target_parts, &mut left)
     }
