@@ -76,6 +76,20 @@ fn a_call_outlasts_its_timeout_while_one_takeover_follows_another() {
 }
 
 #[test]
+fn a_clone_goes_straight_to_the_manager_that_has_answered_last() {
+    let (asked, times) = mpsc::channel();
+    let standby = manager(move |_| {
+        asked.send(()).unwrap();
+        refuse(RefusalKind::Standby)
+    });
+    let first = client(vec![standby, manager(|_| Ok(Reply::Number(1)))]);
+    for _ in 0..3 {
+        first.clone().start_scrub().unwrap();
+    }
+    assert_eq!(times.try_iter().count(), 1);
+}
+
+#[test]
 fn a_call_ends_when_no_leader_ever_comes() {
     for kind in [RefusalKind::NotLeader, RefusalKind::Standby] {
         assert_eq!(

@@ -431,7 +431,7 @@ pub(super) fn count_shards(registry: &Registry, code: Code) -> BTreeMap<ServerId
     BTreeMap::from_iter(shards)
 }
 
-pub(super) fn is_fleet(registry: &Registry) -> bool {
+pub(crate) fn is_fleet(registry: &Registry) -> bool {
     kept_servers(registry).count() > MAX_SMALL_CLUSTER
 }
 

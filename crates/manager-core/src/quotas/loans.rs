@@ -20,11 +20,12 @@ use std::time::{Duration, Instant};
 
 use stonework_map::{GroupId, ServerId, Share, Volume, VolumeId};
 use stonework_mutant::mutant;
-use stonework_volume::{excess_garbage_parts, quota_parts};
+use stonework_volume::{Tuning, excess_garbage_parts, least_quota_parts, quota_parts};
 
 use super::disks::{Purpose, is_binding, usable_parts};
 use super::promises::{Promises, raise_within};
 use crate::needs::{Needs, charge, parts_for};
+use crate::planner::placement::is_fleet;
 use crate::registry::{Registry, members};
 
 /// The holders on one server are given room for at least this many bytes of writes between them, ahead
@@ -389,7 +390,19 @@ pub(super) fn ahead_parts(registry: &Registry, volume: &Volume, wished_parts: u6
     servers_of(registry, volume)
         .map(at)
         .fold(parts_for(volume, MAX_AHEAD_BYTES), u64::min)
-        .max(parts_for(volume, FIRST_WRITES_BYTES))
+        .max(first_writes_parts(registry, volume))
+}
+
+/// The least room ahead. The first block raises the charge by three parts, which for a wide code is more than
+/// the first writes themselves. A holder also asks for more as soon as it has less than half a step of growth, so
+/// a fleet's get a whole step at once, and their first writes do not each cost a record.
+fn first_writes_parts(registry: &Registry, volume: &Volume) -> u64 {
+    let quota_for = |blocks| least_quota_parts(volume.code, blocks);
+    match is_fleet(registry) {
+        true => quota_for(Tuning::default().growth_blocks) - quota_for(0),
+        false => quota_for(1) - quota_for(0),
+    }
+    .max(parts_for(volume, FIRST_WRITES_BYTES))
 }
 
 #[cfg(test)]

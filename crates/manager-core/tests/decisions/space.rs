@@ -103,6 +103,18 @@ fn the_last_of_many_holders_has_room_for_its_first_writes_unasked() {
 }
 
 #[test]
+fn the_first_write_of_a_fleets_holder_costs_no_record() {
+    let mut world = World::with_disks(33, 100_000, 64 * MIB);
+    for index in 0..200 {
+        world.create_on(A, &format!("v{index}"), 1024 * MIB);
+    }
+    let revision = world.record("v199").revision;
+    world.write(A, "v199", 0, 4096, 1).unwrap();
+    world.run(SECOND);
+    assert_eq!(world.record("v199").revision, revision);
+}
+
+#[test]
 fn spare_space_is_won_back_from_a_live_holder_for_another_volumes_need() {
     let mut world = World::with_disks(6, 400, 8 * MIB);
     world.create_on(A, "first", 64 * MIB);
