@@ -218,6 +218,8 @@ impl Heartbeats {
             .max(INTERVAL_PER_VOLUME * listed as u32)
             .clamp(MIN_INTERVAL, IDLE_INTERVAL);
         let audit_interval = self.audit_interval_per_volume * registry.kept_volumes().len() as u32;
+        // A new leader's sessions all begin together. With one interval, all their audits would fall into one turn.
+        let audit_interval = audit_interval * (64 - server.0 % 32) / 64;
         let session = self.sessions.get_mut(&server).expect("it was just made");
         session.admission = admission;
         session.min_interval = min_interval;

@@ -9,7 +9,7 @@ use stonework_map::Code;
 pub const SHARDS_PER_SERVER: usize = 12;
 
 /// So many volumes take a tick about 10 ms to review, and 40,000 then have their turn in 20 s.
-pub const REVIEWS_PER_TICK: usize = 1024;
+pub const REVIEWS_PER_TICK: usize = 512;
 
 /// What a manager's file chooses, and what only a simulation changes.
 #[derive(Clone, Debug)]

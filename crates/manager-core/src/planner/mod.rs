@@ -36,6 +36,8 @@ use crate::upkeep::Upkeep;
 const PLAN_DELAY: Duration = Duration::from_millis(20);
 /// A fleet's plan takes longer, and so waits longer.
 const PLAN_DELAY_PER_SERVER: Duration = Duration::from_micros(500);
+/// While servers are away or behind, it also looks at each of their volumes.
+const PLAN_DELAY_PER_VOLUME: Duration = Duration::from_micros(50);
 /// Without news, a plan is due after so many of those delays. Only in a fleet is that longer than a tick.
 const DELAYS_PER_PLAN: u32 = 8;
 
@@ -93,7 +95,9 @@ impl Planner {
     ) {
         self.plan_at = None;
         self.planned_at = Some(liveness.now());
-        self.plan_delay = PLAN_DELAY.max(PLAN_DELAY_PER_SERVER * registry.servers.len() as u32);
+        self.plan_delay = PLAN_DELAY
+            .max(PLAN_DELAY_PER_SERVER * registry.servers.len() as u32)
+            .max(PLAN_DELAY_PER_VOLUME * registry.kept_volumes().len() as u32);
         self.measured_servers = 0;
         if registry.is_current() {
             self.measured_servers = registry.servers.len();

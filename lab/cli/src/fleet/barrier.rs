@@ -18,7 +18,7 @@ use crate::fleet::steps::Start;
 use crate::fleet::usage::MachineUsage;
 
 /// How long the barrier waits for the last participant.
-const TIMEOUT: Duration = Duration::from_secs(400);
+const TIMEOUT: Duration = Duration::from_secs(900);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The run starts this long after the last participant is ready, so that all have heard of it.
 const START_DELAY: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use stonework_lab_history::{SECTOR_BYTES, pattern};
 use crate::fleet::plan::{BLOCK_BYTES, Plan, client_name, volume_name};
 use crate::fleet::steps::{Start, sleep_until};
 
-const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The place of a volume's marker, which is beyond all that the load uses.
