@@ -22,6 +22,8 @@ use crate::fleet::worker::{self, Load};
 use crate::fleet::{MachineArguments, echo, populate};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The status of a larger fleet that is degraded takes the manager seconds, which would be a fault of its own.
+const MAX_SAMPLED_VOLUMES: usize = 10_000;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -189,6 +191,10 @@ fn sample_cluster(
         })
     };
     let mut samples = vec![None; steps.seconds()];
+    if machine.plan.clients * machine.plan.volumes_each > MAX_SAMPLED_VOLUMES {
+        sleep_until(start.after(steps.seconds()));
+        return Ok(samples);
+    }
     for last in steps.iter().map(|(first, step)| first + step.seconds - 1) {
         samples[last] = take(last);
     }
