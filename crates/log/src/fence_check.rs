@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::WeakShared;
 use smallvec::SmallVec;
 use stonework_map::{Log, LogId, ServerId};
 use stonework_mutant::mutant;
-use stonework_task::{Round, Session, first};
+use stonework_task::{Round, Session, Task, first};
 use stonework_wire::{Body, Priority, Reply};
 
 /// Each member that is asked costs a wake-up at both ends, so only 2f+1 are counted on at first. The others
@@ -29,7 +29,6 @@ const MIN_PATIENCE: Duration = Duration::from_micros(500);
 const MAX_PATIENCE: Duration = Duration::from_millis(20);
 
 type Members = SmallVec<[ServerId; 12]>;
-type Check = Shared<LocalBoxFuture<'static, ()>>;
 
 struct State {
     session: Session,
@@ -39,7 +38,7 @@ struct State {
     /// How long a check takes that counts on no `Get`, and one that does.
     usual: [Cell<Duration>; 2],
     /// The check that has sent nothing yet, and so covers every read that arrives.
-    unsent: RefCell<Option<futures::future::WeakShared<LocalBoxFuture<'static, ()>>>>,
+    unsent: RefCell<Option<WeakShared<Task<()>>>>,
     /// Whether that check covers only one.
     is_lone: Cell<bool>,
 }
@@ -61,14 +60,14 @@ impl FenceCheck {
         }))
     }
 
-    /// Ends once the log is known to have been open at some time after this call. Nothing is sent until
-    /// the future is polled, so join it with the read. One round serves all the calls of a turn.
+    /// Ends once the log is known to have been open at some time after this call. One round serves all the calls
+    /// of a turn. It has a task of its own, so that its answers do not wake each of those callers.
     pub fn check(&self) -> impl Future<Output = ()> + use<> {
         let mut unsent = self.0.unsent.borrow_mut();
         let joined = unsent.as_ref().and_then(|check| check.upgrade());
         self.0.is_lone.set(joined.is_none());
         joined.unwrap_or_else(|| {
-            let check: Check = self.clone().run().boxed_local().shared();
+            let check = self.0.session.context().spawn(self.clone().run()).shared();
             *unsent = check.downgrade();
             check
         })
@@ -174,6 +173,6 @@ enum Cost {
 
 /// Ends when a member answers anything but yes.
 async fn next_no(round: &mut Round) {
-    while round.next().await.result == Ok(Reply::Done) {}
+    while round.next_of(usize::MAX).await.result == Ok(Reply::Done) {}
     round.reject();
 }
