@@ -137,7 +137,12 @@ impl Worker {
     pub fn run(mut self) {
         let mut events = mio::Events::with_capacity(1024);
         let mut busy_poll = BusyPoll::new();
+        let nap: usize = std::env::var("X_NAP").map_or(usize::MAX, |it| it.parse().unwrap());
+        let mut began = Instant::now();
         loop {
+            if self.in_flight_requests.len() >= nap && began.elapsed() < Duration::from_micros(100) {
+                std::thread::sleep(Duration::from_micros(100).saturating_sub(began.elapsed()));
+            }
             let due = self.poll_timeout();
             let requests = self.in_flight_requests.len();
             let now = match busy_poll.wait(&mut self.poll, &mut events, due, requests) {
@@ -145,6 +150,7 @@ impl Worker {
                 Err(error) => return tracing::error!("cannot wait for the network: {error}"),
             };
 
+            began = now;
             for event in &events {
                 if event.token() != WAKER {
                     self.handle_socket_event(event);
