@@ -36,6 +36,7 @@ c65a952e and dc9f3396 took three turns on one lived-in cluster: 2 GiB at 84%, 16
 | 16 volumes, thousands of writes | 25; 28; 30 | 30; 30; 28 | 31; 27; 29 |
 | … µs on the workers | 52; 53; 53 | 47; 49; 51 | 49; 52; 52 |
 
+Every turn replayed the same addresses, which makes cleaning cheap, so the rates of writing are only for comparing.
 The last two rows do not use couriers. Their few percent, and those of one volume's worker, come from [four small changes](3562-what-a-request-costs-on-its-host.md) that were in the same build.
 
 ## The roofline is the disk
