@@ -34,6 +34,6 @@ impl Pauses {
 
     pub fn has_paused(&self, server: ServerId, now: Time) -> bool {
         static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_DEAF").is_ok());
-        !*OFF && self.0.get(&server).is_some_and(|&from| from <= now)
+        !*OFF && crate::phase() & 1 == 1 && self.0.get(&server).is_some_and(|&from| from <= now)
     }
 }
