@@ -6,7 +6,8 @@ W=[];last=[]
 for l in p.stdout:
   f=l.split()
   if not l.startswith('|'): last=(last+[l])[-6:]
-  if len(f)>3 and f[2]=='s' and '|' in l and f[0].startswith(('main','quiet','stalled','calm','loud')):
+  if len(f)>3 and f[2]!='s': f[1:1]=[str(int(os.environ['D'])/(2 if f[0]=='quiet' else 1)-.3),'s']
+  if len(f)>3 and '|' in l and f[0].startswith(('main','quiet','stalled','calm','loud')):
     if not f[0].startswith('loud'): W.append((f[0],time.time()*1e3-float(f[1])*1e3,time.time()*1e3))
     print(' '.join(f[:17]).replace(' 0 0 0 0',''))
 if p.wait(): print(''.join(last))
