@@ -65,6 +65,8 @@ use served::{Custody, Served, SharedServed};
 use session::SessionContext;
 use sharers::StateDir;
 pub use sockets::MAX_SOCKET_DIR_BYTES;
+#[cfg(feature = "fuzzing")]
+pub use tls::Tls;
 use watcher::Watcher;
 use worker_pool::WorkerPool;
 

@@ -14,11 +14,12 @@ mod script;
 mod seals;
 mod stored;
 mod target;
+mod tls;
 
 pub use target::Target;
 
 /// Every target.
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     messages::WIRE,
     messages::CONTROL,
     seals::SEALS,
@@ -35,6 +36,11 @@ pub const TARGETS: [Target; 13] = [
         name: "nbd",
         run: nbd::run,
         seeds: nbd::seeds,
+    },
+    Target {
+        name: "tls",
+        run: tls::run,
+        seeds: tls::seeds,
     },
     Target {
         name: "probe",

@@ -61,6 +61,11 @@ fn nbd() {
 }
 
 #[test]
+fn tls() {
+    survives("tls", 3_000);
+}
+
+#[test]
 fn probe() {
     survives("probe", 100_000);
 }

@@ -13,16 +13,18 @@ use std::sync::{Arc, OnceLock};
 
 use rustls::{KeyLog, ProtocolVersion, ServerConfig, ServerConnection};
 
-pub(crate) use self::records::SuspendedTls;
-use self::records::{Records, Secret, record_length};
+pub use self::records::SuspendedTls;
+use self::records::{Input, Records, Secret, record_length};
 
-pub(crate) enum Tls {
+/// The gateway's end of a session.
+pub enum Tls {
     /// This process has made the handshake.
     Own(Box<OwnSession>),
+    /// It has moved here.
     Inherited(Box<Records>),
 }
 
-pub(crate) struct OwnSession {
+pub struct OwnSession {
     connection: ServerConnection,
     secrets: Arc<FirstSecrets>,
     /// The bytes that rustls has of a record that has not all arrived.
@@ -64,6 +66,7 @@ impl<R: Read> Read for Tee<'_, R> {
 }
 
 impl Tls {
+    /// Begins a handshake.
     pub fn accept(config: &ServerConfig) -> io::Result<Self> {
         let (mut config, secrets) = (config.clone(), Arc::<FirstSecrets>::default());
         config.key_log = secrets.clone();
@@ -130,6 +133,7 @@ impl Tls {
         }
     }
 
+    /// Queues the word that nothing more follows.
     pub fn send_close_notify(&mut self) {
         match self {
             Self::Own(own) => own.connection.send_close_notify(),
@@ -137,6 +141,7 @@ impl Tls {
         }
     }
 
+    /// Whether it may be [suspended](Self::suspend).
     pub fn can_move(&self) -> bool {
         !matches!(self, Self::Own(own) if own.connection.protocol_version() != Some(ProtocolVersion::TLSv1_3))
     }
@@ -144,9 +149,14 @@ impl Tls {
     /// All that is encrypted must have been sent. `plaintext` has been read, and is to be read again.
     pub fn suspend(mut self, mut plaintext: Vec<u8>) -> io::Result<SuspendedTls> {
         let mut chunk = [0; 4096];
-        while let Ok(count @ 1..) = self.read(&mut chunk) {
-            plaintext.extend_from_slice(&chunk[..count]);
-        }
+        let input = loop {
+            match self.read(&mut chunk) {
+                Ok(0) => break Input::Closed,
+                Ok(count) => plaintext.extend_from_slice(&chunk[..count]),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break Input::Open,
+                Err(_) => break Input::Cut,
+            }
+        };
         let own = match self {
             Self::Own(own) => own,
             Self::Inherited(records) => return Ok(records.suspend(plaintext)),
@@ -162,9 +172,11 @@ impl Tls {
             receiving: Secret::find(first(&own.secrets.receiving), keys.rx)?,
             partial_record: own.partial_record,
             plaintext,
+            input,
         })
     }
 
+    /// Goes on with a session, which no other process may use any more.
     pub fn resume(suspended: SuspendedTls) -> io::Result<Self> {
         Records::resume(suspended).map(|it| Self::Inherited(it.into()))
     }

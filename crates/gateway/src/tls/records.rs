@@ -1,7 +1,9 @@
 //! TLS 1.3 after its handshake: records, changes of key and alerts (RFC 8446, sections 4.6.3, 5 and 7).
 //!
 //! **Invariant.** No nonce is used twice under one key. Each direction counts its records, also across
-//! processes, and the sender changes its key well before AES-GCM's limit.
+//! processes, and the sender changes its key well before AES-GCM's limit. Nothing is taken after a bad record.
+//!
+//! The fuzz target `tls` compares this module with rustls.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
@@ -148,23 +150,26 @@ impl Direction {
 
 /// A session between two processes.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SuspendedTls {
+pub struct SuspendedTls {
     pub(super) sending: Secret,
     pub(super) receiving: Secret,
     pub(super) partial_record: Vec<u8>,
     pub(super) plaintext: Vec<u8>,
+    pub(super) input: Input,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Input {
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Input {
     Open,
     /// The client has said that it sends no more.
     Closed,
     /// The stream has ended without that.
     Cut,
+    /// A record was bad. If later ones counted, anybody on the path could leave a gap in the stream.
+    Failed,
 }
 
-pub(crate) struct Records {
+pub struct Records {
     sending: Direction,
     receiving: Direction,
     partial_record: Vec<u8>,
@@ -182,7 +187,7 @@ impl Records {
             receiving: Direction::new(suspended.receiving)?,
             partial_record: suspended.partial_record,
             plaintext: suspended.plaintext.into(),
-            input: Input::Open,
+            input: suspended.input,
             unsent: Vec::new(),
             owes_key: false,
         })
@@ -195,6 +200,7 @@ impl Records {
             receiving: self.receiving.secret,
             partial_record: self.partial_record,
             plaintext,
+            input: self.input,
         }
     }
 
@@ -206,27 +212,39 @@ impl Records {
         match self.input {
             Input::Open if self.plaintext.is_empty() => Err(io::ErrorKind::WouldBlock.into()),
             Input::Cut if self.plaintext.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
+            Input::Failed if self.plaintext.is_empty() => Err(invalid("a TLS record was bad")),
             _ => self.plaintext.read(buffer),
         }
     }
 
     pub(super) fn receive(&mut self, socket: &mut impl Read) -> io::Result<()> {
+        if self.input != Input::Open {
+            return Ok(());
+        }
         let mut bytes = std::mem::take(&mut self.partial_record);
         let earlier = bytes.len();
         bytes.resize(MAX_RECORD_BYTES.max(earlier + 1), 0);
         let count = socket.read(&mut bytes[earlier..]);
         bytes.truncate(earlier + count.as_ref().unwrap_or(&0));
 
+        let decrypted = self.decrypt_all(bytes);
+        decrypted.inspect_err(|_| self.input = Input::Failed)?;
+        if count? == 0 && self.input == Input::Open {
+            self.input = Input::Cut;
+        }
+        Ok(())
+    }
+
+    fn decrypt_all(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
         let mut start = 0;
-        while let Some(length) = record_length(&bytes[start..]) {
+        while self.input == Input::Open
+            && let Some(length) = record_length(&bytes[start..])
+        {
             self.decrypt(&mut bytes[start..][..length])?;
             start += length;
         }
         bytes.drain(..start);
         self.partial_record = bytes;
-        if count? == 0 && self.input == Input::Open {
-            self.input = Input::Cut;
-        }
         match self.partial_record.len() < MAX_RECORD_BYTES {
             true => Ok(()),
             false => Err(invalid("a TLS record is too long")),
@@ -241,17 +259,19 @@ impl Records {
             .key
             .open_in_place(nonce, Aad::from(&*header), body);
         let text = text.map_err(|_| invalid("a TLS record cannot be decrypted"))?;
+        if header[0] != APPLICATION_DATA || text.len() > MAX_CONTENT_BYTES + 1 {
+            return Err(invalid("a TLS record is malformed"));
+        }
 
         // The content is followed by its true type, and then by any number of zeros.
         let length = text.iter().rposition(|&it| it != 0);
         match length.map(|it| (text[it], &text[..it])) {
-            _ if self.input != Input::Open => {}
             Some((APPLICATION_DATA, content)) => self.plaintext.extend(content),
             Some((HANDSHAKE, &[24, 0, 0, 1, is_asked @ (0 | 1)])) => {
                 self.owes_key |= is_asked == 1;
                 self.receiving.change_key()?;
             }
-            Some((ALERT, &[_, 0])) => self.input = Input::Closed,
+            Some((ALERT, &[1 | 2, 0])) => self.input = Input::Closed,
             Some((ALERT, _)) => return Err(invalid("it has sent a TLS alert")),
             _ => return Err(invalid("it has sent an unexpected TLS message")),
         }
