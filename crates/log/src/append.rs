@@ -163,7 +163,7 @@ impl Quorum {
     /// No acknowledgement is lost if this future is dropped.
     async fn wait(&mut self) {
         while self.missing > 0 {
-            let answer = self.round.next().await;
+            let answer = self.round.next_of(self.missing).await;
             (self.sample.iter_mut()).for_each(|it| it.note_answer(answer.server));
             match answer.result {
                 Ok(Reply::Done) => self.missing -= 1,

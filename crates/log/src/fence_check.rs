@@ -8,6 +8,9 @@
 //! Any such request will do, since the answers to `Get`s and `Append`s say the same. So a lone read's check asks
 //! only for what the read's own `Get`s will not bring. No read is made to wait for another's disk, or for an `Append`'s
 //! sync. But a check prefers the members to which something goes anyway, so that its `Confirm`s share those packets.
+//!
+//! A guest with a deep queue sends its reads one by one, and a check takes much less time than a disk. So a check is
+//! held back until it covers half of the volume's reads in progress, or one of its reads has nothing else to wait for.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -15,11 +18,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::WeakShared;
 use smallvec::SmallVec;
 use stonework_map::{Log, LogId, ServerId};
 use stonework_mutant::mutant;
-use stonework_task::{Round, Session, first};
+use stonework_task::{Round, Session, Signal, Task, first};
 use stonework_wire::{Body, Priority, Reply};
 
 /// Each member that is asked costs a wake-up at both ends, so only 2f+1 are counted on at first. The others
@@ -29,7 +32,6 @@ const MIN_PATIENCE: Duration = Duration::from_micros(500);
 const MAX_PATIENCE: Duration = Duration::from_millis(20);
 
 type Members = SmallVec<[ServerId; 12]>;
-type Check = Shared<LocalBoxFuture<'static, ()>>;
 
 struct State {
     session: Session,
@@ -39,9 +41,38 @@ struct State {
     /// How long a check takes that counts on no `Get`, and one that does.
     usual: [Cell<Duration>; 2],
     /// The check that has sent nothing yet, and so covers every read that arrives.
-    unsent: RefCell<Option<futures::future::WeakShared<LocalBoxFuture<'static, ()>>>>,
-    /// Whether that check covers only one.
-    is_lone: Cell<bool>,
+    unsent: RefCell<Option<WeakShared<Task<()>>>>,
+    /// Counts the checks, up to that one.
+    number: Cell<u64>,
+    /// The reads that it covers, and those of all checks.
+    joined: Cell<usize>,
+    reads: Cell<usize>,
+    /// Whether one of its reads waits for it alone.
+    is_awaited: Cell<bool>,
+    due: Signal,
+}
+
+impl State {
+    fn is_due(&self) -> bool {
+        static E: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_EAGER").is_ok());
+        *E || self.is_awaited.get() || 2 * self.joined.get() >= self.reads.get()
+    }
+
+    fn review(&self) {
+        if self.is_due() {
+            self.due.notify();
+        }
+    }
+}
+
+/// One read in progress.
+struct Read(Rc<State>);
+
+impl Drop for Read {
+    fn drop(&mut self) {
+        self.0.reads.update(|reads| reads - 1);
+        self.0.review();
+    }
 }
 
 /// The fence checks of one log. Cheap to clone.
@@ -57,21 +88,41 @@ impl FenceCheck {
             members: RefCell::new(log.members.iter().map(|seat| seat.server).collect()),
             usual: Default::default(),
             unsent: RefCell::new(None),
-            is_lone: Cell::new(false),
+            number: Cell::new(0),
+            joined: Cell::new(0),
+            reads: Cell::new(0),
+            is_awaited: Cell::new(false),
+            due: Signal::default(),
         }))
     }
 
-    /// Ends once the log is known to have been open at some time after this call. Nothing is sent until
-    /// the future is polled, so join it with the read. One round serves all the calls of a turn.
+    /// Ends once the log is known to have been open at some time after this call. Call it when a read arrives, and
+    /// await it when that has its data.
     pub fn check(&self) -> impl Future<Output = ()> + use<> {
-        let mut unsent = self.0.unsent.borrow_mut();
-        let joined = unsent.as_ref().and_then(|check| check.upgrade());
-        self.0.is_lone.set(joined.is_none());
-        joined.unwrap_or_else(|| {
-            let check: Check = self.clone().run().boxed_local().shared();
+        let (state, mut unsent) = (&self.0, self.0.unsent.borrow_mut());
+        let check = unsent.as_ref().and_then(|check| check.upgrade());
+        let check = check.unwrap_or_else(|| {
+            state.number.update(|number| number + 1);
+            state.joined.set(0);
+            state.is_awaited.set(false);
+            // It has a task of its own, so that its answers do not wake each of its reads.
+            let check = state.session.context().spawn(self.clone().run()).shared();
             *unsent = check.downgrade();
             check
-        })
+        });
+        state.joined.update(|joined| joined + 1);
+        state.reads.update(|reads| reads + 1);
+        state.review();
+
+        let (read, number) = (Read(state.clone()), state.number.get());
+        async move {
+            if read.0.number.get() == number {
+                read.0.is_awaited.set(true);
+                read.0.review();
+            }
+            check.await;
+            drop(read);
+        }
     }
 
     async fn run(self) {
@@ -84,6 +135,7 @@ impl FenceCheck {
             ..
         } = &*self.0;
         let (context, confirmations) = (session.context(), session.confirmations());
+        self.0.due.until(|| self.0.is_due()).await;
         context.quiet().await;
         if !mutant!(joins_sent_check) {
             unsent.take();
@@ -135,7 +187,7 @@ impl FenceCheck {
                 && let Some((cost, _)) = ranked.iter_mut().find(|(_, it)| *it == server)
             {
                 *cost = (*cost).min(match request.body {
-                    Body::Get { .. } if self.0.is_lone.get() && request.volume == volume => {
+                    Body::Get { .. } if self.0.joined.get() == 1 && request.volume == volume => {
                         Cost::Nothing
                     }
                     Body::Put { .. } => Cost::Packet,
@@ -174,6 +226,6 @@ enum Cost {
 
 /// Ends when a member answers anything but yes.
 async fn next_no(round: &mut Round) {
-    while round.next().await.result == Ok(Reply::Done) {}
+    while round.next_of(usize::MAX).await.result == Ok(Reply::Done) {}
     round.reject();
 }

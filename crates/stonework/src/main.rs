@@ -10,6 +10,7 @@ compile_error!(
     "`--cfg mutants` builds in hooks that break the protocol, and is only for the simulator"
 );
 
+mod allocator;
 mod admin;
 mod clones;
 mod cluster;

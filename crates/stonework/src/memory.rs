@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use libmimalloc_sys as mi;
 
+use crate::allocator::Allocator;
+
 /// The system's allocator hands large buffers back to the kernel at once, and faults them in again
 /// for the next request.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// Freed memory is kept for this long, which outlasts the usual pauses in a guest's load.
 const KEEP_FREED_MEMORY_MS: c_long = 15_000;
@@ -48,13 +50,29 @@ pub(crate) fn keep_freed_memory() {
 
 /// Starts the thread that touches memory ahead. If that fails, the process is only slower.
 pub(crate) fn keep_warm() {
+    crate::allocator::OFF.store(std::env::var("X_COLD").is_ok(), std::sync::atomic::Ordering::Relaxed);
+    if std::env::var("X_SMALL").is_err() { map_code_hugely(); }
     if let Some(arenas) = Arenas::find() {
         arenas.keep_warm();
     }
 }
 
+/// A request passes through code on hundreds of small pages, and each has left the TLB while its thread slept.
+/// Huge ones belong to the file, so processes still share them. A kernel that cannot do this refuses.
+fn map_code_hugely() {
+    if let Some(code) = mapping_of(map_code_hugely as *const () as usize) {
+        let start = std::ptr::without_provenance_mut::<c_void>(code.start);
+        // SAFETY: this advice changes no byte, and no address or right of a mapping.
+        unsafe { libc::madvise(start, code.len(), libc::MADV_COLLAPSE) };
+    }
+}
+
 /// Finds the allocator's first arena, which is the mapping that a small allocation lies in.
 fn first_arena() -> Option<Range<usize>> {
+    mapping_of(vec![0u8].as_ptr().addr())
+}
+
+fn mapping_of(address: usize) -> Option<Range<usize>> {
     let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
     let number = |text| usize::from_str_radix(text, 16).ok();
     let bounds = maps
@@ -62,7 +80,7 @@ fn first_arena() -> Option<Range<usize>> {
         .filter_map(|line| line.split_once(' ')?.0.split_once('-'));
     bounds
         .filter_map(|(start, end)| Some(number(start)?..number(end)?))
-        .find(|mapping| mapping.contains(&maps.as_ptr().addr()))
+        .find(|mapping| mapping.contains(&address))
 }
 
 /// Reserves the next arena in advance, since the allocator does not reveal the addresses of those

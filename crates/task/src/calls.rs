@@ -4,7 +4,7 @@
 //! lengthen. So it is sent again only if its server has answered a later one and is not still at earlier ones,
 //! or if it is the latest that the server has left unanswered. The answer to that one then releases the rest.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::task::Waker;
@@ -39,12 +39,17 @@ pub(crate) struct Inbox {
     /// A reply comes with its question, in case the round rejects it.
     pub answers: RefCell<VecDeque<(Answer, Option<Question>)>>,
     pub waker: RefCell<Option<Waker>>,
+    /// So many answers that say [`Reply::Done`] can wait for a later one.
+    pub patience: Cell<usize>,
 }
 
 impl Inbox {
     fn deliver(&self, answer: Answer, question: Option<Question>) {
-        self.answers.borrow_mut().push_back((answer, question));
-        if let Some(waker) = self.waker.take() {
+        let (mut answers, is_done) = (self.answers.borrow_mut(), answer.result == Ok(Reply::Done));
+        answers.push_back((answer, question));
+        let can_wait = is_done && answers.len() <= self.patience.get();
+        drop(answers);
+        if let Some(waker) = self.waker.borrow_mut().take_if(|_| !can_wait) {
             waker.wake();
         }
     }

@@ -24,6 +24,9 @@ use crate::{Job, PetitionId, SendMark, Signal, Sleep, Task, Time, first};
 /// Further accusations are dropped until the driver's owner has taken these.
 const MAX_ACCUSATIONS: usize = 256;
 
+/// The executor moves a future several times before it has its place, so a large one is given a place first.
+const MIN_BOXED_BYTES: usize = 512;
+
 /// What the driver and its tasks share.
 pub(crate) struct Shared {
     /// The tasks hold this state, so it must not keep them alive.
@@ -88,11 +91,14 @@ impl Context {
     }
 
     /// Starts a task, which runs until it ends or its handle is dropped.
+    #[inline]
     pub fn spawn<T: 'static>(&self, future: impl Future<Output = T> + 'static) -> Task<T> {
         let executor = self.0.executor.upgrade();
-        executor
-            .expect("no task is started once the driver is gone")
-            .spawn(future)
+        let executor = executor.expect("no task is started once the driver is gone");
+        match size_of_val(&future) < MIN_BOXED_BYTES {
+            true => executor.spawn(future),
+            false => executor.spawn(Box::pin(future)),
+        }
     }
 
     /// Ends after this long.

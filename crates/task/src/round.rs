@@ -42,9 +42,10 @@ impl Round {
         let inbox = Inbox {
             session,
             priority,
-            // Most rounds have one request, or take each answer before the next comes.
+            // Most rounds have one request.
             answers: VecDeque::with_capacity(1).into(),
             waker: Default::default(),
+            patience: Default::default(),
         };
         Self {
             inbox: Rc::new(inbox),
@@ -65,7 +66,14 @@ impl Round {
 
     /// The next answer. It never comes if every request has had its reply. No answer is lost if this
     /// future is dropped.
-    pub async fn next(&mut self) -> Answer {
+    pub fn next(&mut self) -> impl Future<Output = Answer> {
+        self.next_of(1)
+    }
+
+    /// Like [`Self::next`], for a caller that can do nothing before so many answers have said [`Reply::Done`].
+    /// Its task is woken only by the last of those, or by any other answer.
+    pub async fn next_of(&mut self, needed: usize) -> Answer {
+        self.inbox.patience.set(needed.saturating_sub(1));
         let (answer, question) =
             poll_fn(|task| match self.inbox.answers.borrow_mut().pop_front() {
                 Some(answer) => Poll::Ready(answer),
@@ -103,7 +111,7 @@ impl Round {
     pub async fn count_done(&mut self, needed: usize) {
         let mut done = 0;
         while done < needed {
-            match self.next().await.result {
+            match self.next_of(needed - done).await.result {
                 Ok(Reply::Done) => done += 1,
                 _ => self.reject(),
             }

@@ -111,7 +111,9 @@ impl Tenure {
             return read.await;
         }
         let check = self.log_change.check_fence();
-        futures::future::join(check, read).await.1
+        let result = read.await;
+        check.await;
+        result
     }
 
     /// Whether a write of so many blocks may be queued as if all of them were holes.

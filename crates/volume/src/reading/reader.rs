@@ -303,7 +303,7 @@ fn read_plain(
     blocks.dedup();
 
     let weight = Segments::weight_of_read(&line, &blocks, Priority::Guest);
-    segments.errand(weight, move |segments| async move {
+    let read = move |segments: Segments| async move {
         let Blocks { data, rounds } = segments.read(&line, &blocks, Priority::Guest).await?;
         let mut decryptor = segments
             .session()
@@ -321,7 +321,9 @@ fn read_plain(
             data: plain,
             rounds,
         })
-    })
+    };
+    // It takes kilobytes, which every future around it would otherwise have, and copy.
+    segments.errand(weight, |segments| Box::pin(read(segments)))
 }
 
 /// Adds what the index says below the changes that were found, and forgets those beyond its answer.
