@@ -45,7 +45,8 @@ static CONFIGS: LazyLock<Vec<(Arc<ClientConfig>, ServerConfig)>> = LazyLock::new
         let server = ServerConfig::builder_with_provider(provider);
         let server = server.with_protocol_versions(&versions).unwrap();
         let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
-        let server = (server.with_no_client_auth()).with_single_cert(vec![certificate.clone()], key);
+        let server =
+            (server.with_no_client_auth()).with_single_cert(vec![certificate.clone()], key);
         (client.into(), server.unwrap())
     });
     configs.collect()
@@ -206,11 +207,26 @@ impl Forger {
         else {
             panic!("a new cipher");
         };
-        let encrypter = suite.aead_alg.encrypter(key, iv);
-        Self {
-            encrypter,
-            sequence,
-        }
+        let mut forger = Self {
+            encrypter: suite.aead_alg.encrypter(key, iv),
+            sequence: 0,
+        };
+        // An encrypter must see every number from zero on.
+        (0..sequence).for_each(|_| drop(forger.encrypt(&[0])));
+        forger
+    }
+
+    /// rustls puts a record's type last, so it is given the text's last byte for that.
+    fn encrypt(&mut self, text: &[u8]) -> Vec<u8> {
+        let (&last, rest) = text.split_last().unwrap();
+        let message = OutboundPlainMessage {
+            typ: last.into(),
+            version: ProtocolVersion::TLSv1_2,
+            payload: rest.into(),
+        };
+        self.sequence += 1;
+        let encrypted = self.encrypter.encrypt(message, self.sequence - 1);
+        encrypted.unwrap().encode()
     }
 
     fn send(&mut self, script: &mut Script, server: &mut Server) {
@@ -229,16 +245,7 @@ impl Forger {
             is_odd |= text.len() > MAX_CONTENT_BYTES + 1;
         }
 
-        // rustls puts the type last, so this encrypts just the text.
-        let (&last, rest) = text.split_last().unwrap();
-        let message = OutboundPlainMessage {
-            typ: last.into(),
-            version: ProtocolVersion::TLSv1_2,
-            payload: rest.into(),
-        };
-        let encrypted = self.encrypter.encrypt(message, self.sequence);
-        let mut record = encrypted.unwrap().encode();
-        self.sequence += 1;
+        let mut record = self.encrypt(&text);
         if script.below(8) == 0 {
             // A false length shows at a moment that depends on the buffers' sizes, so that stays true.
             let length = [record[3], record[4]];
