@@ -54,7 +54,8 @@ struct State {
 
 impl State {
     fn is_due(&self) -> bool {
-        static E: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_EAGER").is_ok());
+        static E: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("X_EAGER").is_ok());
         *E || self.is_awaited.get() || 2 * self.joined.get() >= self.reads.get()
     }
 

@@ -70,7 +70,8 @@ impl Stack {
     /// Says whether it has taken the block, which must be a freed one of this class.
     #[inline]
     unsafe fn push(&self, class: Class, block: *mut u8) -> bool {
-        let has_room = self.bytes.get() + class.bytes <= MAX_KEPT_BYTES && !OFF.load(std::sync::atomic::Ordering::Relaxed);
+        let has_room = self.bytes.get() + class.bytes <= MAX_KEPT_BYTES
+            && !OFF.load(std::sync::atomic::Ordering::Relaxed);
         if has_room {
             // SAFETY: nobody else uses the block, and the smallest is long and aligned enough for an address.
             unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };

@@ -10,8 +10,8 @@ compile_error!(
     "`--cfg mutants` builds in hooks that break the protocol, and is only for the simulator"
 );
 
-mod allocator;
 mod admin;
+mod allocator;
 mod clones;
 mod cluster;
 mod config;

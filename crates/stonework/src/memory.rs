@@ -50,8 +50,13 @@ pub(crate) fn keep_freed_memory() {
 
 /// Starts the thread that touches memory ahead. If that fails, the process is only slower.
 pub(crate) fn keep_warm() {
-    crate::allocator::OFF.store(std::env::var("X_COLD").is_ok(), std::sync::atomic::Ordering::Relaxed);
-    if std::env::var("X_SMALL").is_err() { map_code_hugely(); }
+    crate::allocator::OFF.store(
+        std::env::var("X_COLD").is_ok(),
+        std::sync::atomic::Ordering::Relaxed,
+    );
+    if std::env::var("X_SMALL").is_err() {
+        map_code_hugely();
+    }
     if let Some(arenas) = Arenas::find() {
         arenas.keep_warm();
     }

@@ -45,7 +45,10 @@ impl Strain {
                 since,
                 in_long_turns,
             } => {
-                static L: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| std::env::var("X_TURN").map_or(LONG_TURN, |it| Duration::from_micros(it.parse().unwrap())));
+                static L: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+                    std::env::var("X_TURN")
+                        .map_or(LONG_TURN, |it| Duration::from_micros(it.parse().unwrap()))
+                });
                 let in_long_turns = in_long_turns + work * u32::from(work >= *L);
                 match end.saturating_sub(since) {
                     elapsed if elapsed < PERIOD => Self::AtEase {
