@@ -3,6 +3,9 @@
 //! A hand-over costs two wake-ups, which is more than a small read. And each further thread makes the batches on
 //! all links smaller. So a guest's errand stays where it is until its thread has too many, and errands fill one thread
 //! of the crew before they go to the next.
+//!
+//! Even then, a courier doubles what the smallest errands cost. That is worth it only for a thread that has most of
+//! the node's load. Otherwise the load is on several cores already, and couriers would take those from it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -48,6 +51,8 @@ pub(crate) struct Dispatcher {
     /// The load of its guests' errands, wherever they run, and the highest since some recent time.
     load: Cell<usize>,
     peak: Cell<(usize, Time)>,
+    /// What the crew has been told of that load.
+    told_load: Cell<usize>,
     strain: Cell<Strain>,
     /// These wait for the end of the turn, so that other threads wake once for all of them.
     errands: RefCell<Vec<Vec<Errand>>>,
@@ -65,6 +70,7 @@ impl Dispatcher {
             results: RefCell::default(),
             load: Cell::new(0),
             peak: Cell::default(),
+            told_load: Cell::new(0),
             strain: Cell::default(),
             crew,
             own,
@@ -74,6 +80,7 @@ impl Dispatcher {
 
     /// Hands over what this turn has for other threads.
     pub fn flush(&self) {
+        self.tell_load(if self.own.is_none() { self.load.get() } else { 0 });
         for (post, errands) in self.crew.posts.iter().zip(&mut *self.errands.borrow_mut()) {
             if let Some(Some(inbox)) = post.inbox.get().filter(|_| !errands.is_empty()) {
                 // That fails only once the crew is dismissed.
@@ -84,6 +91,13 @@ impl Dispatcher {
             .take()
             .into_iter()
             .for_each(|hand_over| hand_over());
+    }
+
+    fn tell_load(&self, load: usize) {
+        let change = load.wrapping_sub(self.told_load.replace(load));
+        if change != 0 {
+            self.crew.guests_load.fetch_add(change, Ordering::Relaxed);
+        }
     }
 
     pub fn note_work(&self, work: Duration, now: Time) {
@@ -118,6 +132,10 @@ impl Dispatcher {
         if is_lone || is_small && has_time {
             return None;
         }
+        let elsewhere = self.crew.guests_load.load(Ordering::Relaxed) - self.told_load.get();
+        if is_small && weight.bytes < weight.requests * REQUEST_BYTES && elsewhere > peak / 2 {
+            return None;
+        }
         // Small errands take the couriers from one end and large ones from the other, so that they seldom meet.
         match weight.server.filter(|_| is_small) {
             Some(server) => {
@@ -125,6 +143,12 @@ impl Dispatcher {
             }
             None => (self.crew).first_fit((0..staffing.couriers).rev(), staffing.courier_load),
         }
+    }
+}
+
+impl Drop for Dispatcher {
+    fn drop(&mut self) {
+        self.tell_load(0);
     }
 }
 

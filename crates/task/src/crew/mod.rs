@@ -72,6 +72,8 @@ pub struct Crew {
     pub(crate) directory: Arc<Directory>,
     /// How many drivers have joined, beside the crew's own.
     clients: AtomicUsize,
+    /// The load of their guests' errands, as of each one's last turn.
+    guests_load: AtomicUsize,
     is_dismissed: AtomicBool,
 }
 
@@ -95,6 +97,7 @@ impl Crew {
             start: Box::new(start),
             directory: Arc::default(),
             clients: AtomicUsize::new(0),
+            guests_load: AtomicUsize::new(0),
             is_dismissed: AtomicBool::new(false),
         })
     }
