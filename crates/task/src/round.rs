@@ -66,8 +66,8 @@ impl Round {
 
     /// The next answer. It never comes if every request has had its reply. No answer is lost if this
     /// future is dropped.
-    pub fn next(&mut self) -> impl Future<Output = Answer> {
-        self.next_of(1)
+    pub async fn next(&mut self) -> Answer {
+        self.next_of(1).await
     }
 
     /// Like [`Self::next`], for a caller that can do nothing before so many answers have said [`Reply::Done`].

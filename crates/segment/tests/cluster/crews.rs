@@ -90,3 +90,34 @@ fn a_keeper_sends_nothing_more_under_the_next_generations_record() {
     cluster.publish();
     assert_eq!(keeper.puts(), []);
 }
+
+#[test]
+fn the_smallest_errands_leave_only_a_thread_that_has_most_of_the_load() {
+    use stonework_task::{Place, Weight};
+
+    let crew = Crew::new(Staffing::of(2, 0), |_| true);
+    let [busy, other] = [(); 2].map(|()| Cluster::new(Default::default()));
+    let place = |cluster: &Cluster, count, blocks: usize| {
+        let weight = Weight {
+            priority: Priority::Guest,
+            bytes: blocks << 12,
+            requests: 1,
+            server: Some(0),
+        };
+        let places = Vec::from_iter((0..count).map(|_| cluster.segments.session().place(weight)));
+        cluster.driver.run();
+        places
+    };
+    let leaves = |blocks| matches!(place(&busy, 1, blocks)[0], Place::Away(_));
+    for cluster in [&busy, &other] {
+        cluster.driver.join(crew.clone(), Waker::noop().clone());
+    }
+
+    let _own = (place(&busy, 64, 1), place(&other, 8, 1));
+    assert!(leaves(1));
+    let more = place(&other, 64, 1);
+    assert!(!leaves(1) && leaves(16));
+    drop(more);
+    other.driver.run();
+    assert!(leaves(1));
+}

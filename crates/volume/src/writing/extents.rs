@@ -132,14 +132,12 @@ impl Extents {
     /// Gives the extent those of its blocks that have no higher number.
     pub fn insert(&mut self, extent: Extent) {
         assert!(!extent.blocks.is_empty());
-        self.remove_through(&extent.blocks, extent.number);
-
-        let newer = self.overlapping(&extent.blocks);
-        let newer: SmallVec<[_; 2]> = newer.map(|newer| newer.blocks.clone()).collect();
-        if newer.is_empty() {
+        if self.remove_through(&extent.blocks, extent.number) {
             return self.add(extent);
         }
 
+        let newer = self.overlapping(&extent.blocks);
+        let newer: SmallVec<[_; 2]> = newer.map(|newer| newer.blocks.clone()).collect();
         let mut next = extent.blocks.start;
         let end = extent.blocks.end..extent.blocks.end;
         for taken in newer.into_iter().chain([end]) {
@@ -150,10 +148,17 @@ impl Extents {
         }
     }
 
-    /// Forgets those of `blocks` that have this number or a lower one.
-    pub fn remove_through(&mut self, blocks: &Range<u64>, number: u64) {
-        let older = self.overlapping(blocks).filter(|old| old.number <= number);
-        let starts: SmallVec<[u64; 2]> = older.map(|old| old.blocks.start).collect();
+    /// Forgets those of `blocks` that have this number or a lower one, and says whether none is left.
+    pub fn remove_through(&mut self, blocks: &Range<u64>, number: u64) -> bool {
+        // Going down from the end takes one search of the tree, and every write comes here several times.
+        let below = self.by_start.range(..blocks.end).rev();
+        let (mut starts, mut is_clear) = (SmallVec::<[u64; 2]>::new(), true);
+        for (&start, old) in below.take_while(|(_, old)| old.overlaps(blocks)) {
+            match old.number <= number {
+                true => starts.push(start),
+                false => is_clear = false,
+            }
+        }
         for start in starts {
             let old = self.by_start.remove(&start).expect("it was just found");
             self.blocks -= old.len();
@@ -163,6 +168,7 @@ impl Extents {
                 }
             }
         }
+        is_clear
     }
 
     fn add(&mut self, extent: Extent) {
@@ -219,7 +225,7 @@ mod tests {
                 let (blocks, is_insertion) = (start as u64..end as u64, rng.random_ratio(3, 4));
                 match is_insertion {
                     true => extents.insert(extent(blocks.clone(), number, step)),
-                    false => extents.remove_through(&blocks, number),
+                    false => _ = extents.remove_through(&blocks, number),
                 }
                 for old in &mut model[start..end] {
                     if old.is_none_or(|(old, _)| old <= number) {

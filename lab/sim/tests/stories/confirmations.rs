@@ -34,6 +34,23 @@ fn a_read_needs_no_confirm_if_later_gets_or_appends_are_answered() {
 }
 
 #[test]
+fn a_deep_queue_holds_a_check_back_only_while_its_reads_wait_for_disks() {
+    Story::tell(|story| {
+        let holder = store_a_segment(story);
+        let gets = story.hold_for(holder, Site::Get, Story::ALL);
+        let checked = [0, 1, 2, 3].map(|block| story.read(holder, block));
+        assert!(story.read(holder, 100).is_done());
+
+        let unchecked = story.read(holder, 4);
+        let confirms = story.hold_for(holder, Site::Confirm, Story::ALL);
+        story.go(gets);
+        assert!(checked.iter().all(|it| it.is_done()) && !unchecked.is_done());
+        story.go(confirms);
+        assert!(unchecked.is_done());
+    });
+}
+
+#[test]
 fn a_late_answer_to_an_earlier_request_covers_no_read() {
     Story::tell(|story| {
         let old = store_a_segment(story);
