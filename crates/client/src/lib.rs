@@ -68,3 +68,4 @@ pub use stonework_volume::{
 };
 pub use uplink::{Helpers, Uplink};
 pub use volume::{Pending, Volume};
+pub use stonework_task::trace;

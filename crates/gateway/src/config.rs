@@ -260,6 +260,7 @@ impl Config {
         let affordable = (self.memory_bytes.saturating_sub(PROCESS_BYTES) / 2 / WORKER_BYTES)
             .clamp(1, MAX_WORKERS_BY_DEFAULT as u64);
         let useful = cores.min(FEW_WORKERS).max(cores / CORES_PER_WORKER);
+        let useful = std::env::var("X_WORKERS").map_or(useful, |it| it.parse().unwrap());
         self.workers.unwrap_or(useful.min(affordable as usize))
     }
 

@@ -63,8 +63,10 @@ struct InFlightRequest {
     start: RequestStart,
     /// When its attempt began, if that is a sharer's retry and may force a close.
     forced_at: Option<Instant>,
+    busy: Duration,
 }
 
+thread_local!(static BUSY: std::cell::Cell<Duration> = Default::default());
 struct SessionEntry {
     session: Session,
     /// The time under which the session is in the worker's timers.
@@ -158,6 +160,8 @@ impl Worker {
             self.handle_timers(now);
             self.turn(now);
             self.network.note_work(now);
+            BUSY.set(BUSY.get() + now.elapsed());
+            if now.elapsed().as_micros() > 300 { stonework_client::trace(format_args!("Turn {}", now.elapsed().as_micros())); }
         }
     }
 
@@ -385,6 +389,7 @@ impl Worker {
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
                     forced_at: None,
+                    busy: BUSY.get(),
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -452,6 +457,8 @@ impl Worker {
             }
         }
 
+        let rounds = match &result { Ok(Reply::Read { rounds, .. }) => *rounds, _ => 0 };
+        stonework_client::trace(format_args!("{} {} {} {} {rounds}", if rounds > 0 { "R" } else { "W" }, in_flight.start.started_at.elapsed().as_micros(), (BUSY.get() + now.elapsed() - in_flight.busy).as_micros(), in_flight.ticket.request.data_bytes()));
         self.metrics.record(&in_flight.start, &result, now);
         let session = self.activate(in_flight.session);
         let session = session.expect("a session outlasts its requests");

@@ -275,6 +275,8 @@ impl Calls {
         }
         let Err(refusal) = response.result else {
             let call = self.waiting.remove(&response.id).expect("it waits");
+            let kind = match call.body { Body::Get { .. } => "Get", Body::Confirm { .. } => "Confirm", Body::Append { .. } => "Append", _ => "" };
+            if !kind.is_empty() && call.inbox.priority == Priority::Guest { crate::trace(format_args!("{kind} {}", (now - call.sent_at.unwrap_or(now)).as_micros())); }
             let answer = call.answer(response.result, response.payload);
             return call.inbox.deliver(answer, Some((call.body, call.payload)));
         };

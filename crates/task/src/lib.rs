@@ -56,3 +56,16 @@ pub fn first<T>(
     let end = Err::<std::convert::Infallible, T>;
     futures::future::try_join(preferred.map(end), other.map(end)).map(|Err(output)| output)
 }
+
+/// Probe.
+pub fn trace(line: std::fmt::Arguments) {
+    use std::io::Write;
+    static ON: std::sync::LazyLock<Option<String>> = std::sync::LazyLock::new(|| std::env::var("X_TRACE").ok());
+    thread_local!(static F: std::cell::RefCell<Option<std::io::BufWriter<std::fs::File>>> = Default::default());
+    if let Some(dir) = &*ON {
+        F.with_borrow_mut(|f| {
+            let f = f.get_or_insert_with(|| std::io::BufWriter::new(std::fs::File::create(format!("{dir}/{}-{}", std::process::id(), std::thread::current().name().unwrap())).unwrap()));
+            _ = writeln!(f, "{} {line}", std::time::UNIX_EPOCH.elapsed().unwrap().as_millis());
+        })
+    }
+}

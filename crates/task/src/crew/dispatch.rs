@@ -128,7 +128,8 @@ impl Dispatcher {
 
         let is_small = weight.bytes <= staffing.small_bytes;
         let is_lone = peak <= 2 * cost && others == 0 && weight.bytes <= staffing.lone_bytes;
-        let has_time = peak <= staffing.small_load || self.strain.get().is_at_ease();
+        static N: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_STAY").is_ok());
+        let has_time = *N || peak <= staffing.small_load || self.strain.get().is_at_ease();
         if is_lone || is_small && has_time {
             return None;
         }
