@@ -25,6 +25,7 @@ mod io;
 mod journal;
 mod options;
 mod parts;
+mod probe;
 mod removals;
 mod rows;
 mod scrub;

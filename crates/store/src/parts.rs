@@ -324,7 +324,7 @@ impl PartStore {
             let follows = last_whole.is_some_and(|last| self.files.adjoin(last, slot));
             last_whole = (leaves.len() == MAX_PART_ROWS * BLOCK_BYTES).then_some(slot);
             let pieces = [proof_pages.split_to(PAGE_BYTES), leaves];
-            match runs.last_mut().filter(|_| follows) {
+            match runs.last_mut().filter(|(_, run)| follows && (lane != Lane::Bulk || run.len() < 2 * crate::probe::knob("s", 64))) {
                 Some((_, run)) => run.extend(pieces),
                 None => runs.push((slot, pieces.into())),
             }
@@ -353,6 +353,7 @@ impl PartStore {
             return self.synced.until(|| self.syncs.get().1 > begun).await;
         }
 
+        crate::probe::count("syncs", 1);
         self.syncs.set((begun + 1, begun));
         let files = self.files.clone();
         if let Err(error) = self.disk.run(move || files.sync()).await {

@@ -71,6 +71,8 @@ struct Waiter {
     is_held_back: bool,
     /// How long it has been the device's oldest task.
     waited: Duration,
+    kind: Option<((u8, bool), usize)>,
+    began: std::time::Instant,
 }
 
 struct State {
@@ -85,6 +87,7 @@ struct State {
     held_back_bytes: usize,
     reading_until: TaskId,
     bulk_bytes: usize,
+    own: [usize; 2],
     traffic: Traffic,
     is_hung: bool,
     fault: Option<Fault>,
@@ -104,6 +107,7 @@ impl Disk {
             held_back_bytes: 0,
             reading_until: 0,
             bulk_bytes: 0,
+ own: [0; 2],
             traffic: Traffic::default(),
             is_hung: false,
             fault: None,
@@ -202,6 +206,7 @@ impl Disk {
 
         let is_bulk = matches!(lane, Lane::Bulk | Lane::GuestBulk);
         let (id, done) = state.add_waiter(if is_bulk { bytes } else { 0 });
+        state.waiters.get_mut(&id).unwrap().kind = Some(((lane as u8, direction == Direction::Read), bytes));
         if direction == Direction::Read {
             if lane == Lane::Prompt {
                 state.reading_until = id + READING_TASKS;
@@ -253,7 +258,22 @@ impl Disk {
     /// Starts what has been submitted, with one system call for all.
     pub fn start(&self) {
         let state = &mut *self.0.borrow_mut();
-        while state.fault.is_none()
+        crate::probe::count("turns", 1);
+        let window = crate::probe::knob("w", 0) * 69632;
+        if window > 0 {
+            let window = window.max(state.held_back_bytes / crate::probe::knob("b", 1 << 30)).min(MAX_BULK_BYTES);
+            for (lane, limit) in [(1, MAX_BULK_BYTES), (0, window)] {
+                while let Some(next) = state.held_back[lane].front()
+                    && (state.own[lane] == 0 || state.own[lane] + next.bytes() <= limit)
+                {
+                    state.next_lane = lane;
+                    let transfer = state.take_held_back().unwrap();
+                    state.bulk_bytes += transfer.bytes();
+                    state.queue.push(Task::Transfer(transfer));
+                }
+            }
+        }
+        while window == 0 && state.fault.is_none()
             && state.bulk_bytes < state.bulk_limit_bytes()
             && let Some(transfer) = state.take_held_back()
         {
@@ -269,6 +289,10 @@ impl Disk {
         while let Some(done) = state.queue.pop() {
             let waiter = state.waiters.remove(&done.id).expect("each task ends once");
             state.bulk_bytes -= waiter.bulk_bytes;
+            if let Some((kind, bytes)) = waiter.kind {
+                if kind.0 >= 2 { state.own[kind.0 as usize - 2] -= bytes; }
+                crate::probe::time(kind, bytes, waiter.began.elapsed().as_micros() as u32);
+            }
             if state.reads.remove(&done.id)
                 && let Err(error) = &done.result
             {
@@ -324,6 +348,7 @@ impl State {
         let lane = self.next_lane ^ usize::from(self.held_back[self.next_lane].is_empty());
         let transfer = self.held_back[lane].pop_front()?;
         self.next_lane = lane ^ 1;
+        self.own[lane] += transfer.bytes();
         self.held_back_bytes -= transfer.bytes();
         let waiter = self.waiters.get_mut(&transfer.id);
         waiter.expect("it has yet to end").is_held_back = false;
@@ -348,6 +373,7 @@ impl State {
                 bulk_bytes,
                 is_held_back: bulk_bytes > 0,
                 waited: Duration::ZERO,
+ kind: None, began: std::time::Instant::now(),
             },
         );
         (id, crate::unless_failed(receiver))

@@ -127,6 +127,8 @@ impl Journal {
         record.encode(&mut head);
 
         let at = start_of(state.open.number) + u64::from(state.open.length);
+        let name = match record { Record::Put(..) => "put", Record::Moved(..) => "moved", Record::Piece(..) => "piece", _ => "other" };
+        crate::probe::count(name, head.len() + value.iter().map(|it| it.len()).sum::<usize>());
         state.row_records += u64::from(record.is_about_rows());
         let mut left = head.len() + value.iter().map(|bytes| bytes.len()).sum::<usize>();
         for mut bytes in [&head[..]].into_iter().chain(value.iter().copied()) {
@@ -315,7 +317,7 @@ impl Journal {
         let max_frames = if state.durable == self.first_page {
             1
         } else {
-            MAX_FRAMES
+            crate::probe::knob("f", MAX_FRAMES)
         };
         if state.unsent.is_empty() || state.in_flight.len() >= max_frames {
             return None;
