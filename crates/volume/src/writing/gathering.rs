@@ -64,7 +64,8 @@ impl Gathering {
     pub fn wait_until(&mut self, now: Time, part_blocks: u64) -> Option<Time> {
         let (wait, queued_blocks) = (self.wait.take(), self.queued_blocks?);
         let depth_parts = self.depth_blocks / part_blocks;
-        if depth_parts < DEEP_PARTS || queued_blocks >= depth_parts.div_ceil(SEGMENTS) * part_blocks
+        static IS_EAGER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("PROBE_EAGER").is_some());
+        if depth_parts < (if *IS_EAGER { 1 } else { DEEP_PARTS }) || queued_blocks >= depth_parts.div_ceil(SEGMENTS) * part_blocks
         {
             return None;
         }
