@@ -94,6 +94,11 @@ impl Parts {
         }
     }
 
+    /// The request's ticket, until its reply has begun.
+    pub fn ticket(&self) -> Option<&Ticket> {
+        self.ticket.as_ref()
+    }
+
     pub fn has_part_in_hand(&self) -> bool {
         self.part_weight_bytes.is_some()
     }

@@ -434,9 +434,15 @@ impl Worker {
     fn finish(
         &mut self,
         mut in_flight: InFlightRequest,
-        result: Result<Reply, Error>,
+        mut result: Result<Reply, Error>,
         now: Instant,
     ) {
+        if matches!(result, Err(Error::Full))
+            && (self.sessions[&in_flight.session].session)
+                .may_end_for_lack_of_room(&in_flight.ticket)
+        {
+            result = Ok(Reply::Done);
+        }
         if matches!(result, Err(Error::Full)) {
             in_flight.start.refused_at.get_or_insert(now);
             if let Some(forced_at) = in_flight.forced_at.take() {

@@ -168,6 +168,13 @@ pub struct Ticket {
     pub(crate) length_bytes: u32,
 }
 
+impl Ticket {
+    /// Whether it is for a [`Command::Trim`], which may leave any of its bytes as they are.
+    pub fn is_trim(&self) -> bool {
+        self.kind == crate::wire::CMD_TRIM
+    }
+}
+
 /// A stretch of an export that is all data or all hole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {

@@ -30,6 +30,11 @@ fn crashes_amid_commits_closes_and_changes_of_logs_break_no_promise() {
     passes("torture --duration 20 --seed 3 --rate 150 --only amid,manager,reader");
 }
 
+#[test]
+fn disks_that_fill_and_empty_beside_liars_and_snapshots_break_no_promise() {
+    passes("torture --duration 20 --seed 4 --rate 150 --full-disks --only lie,takeover");
+}
+
 /// The share of reads in three rounds depends on the machine's speed, so only the full run asserts
 /// it.
 #[test]

@@ -152,6 +152,37 @@ fn a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed() {
 }
 
 #[test]
+fn a_guests_trim_succeeds_where_zeros_would_take_room() {
+    let cluster = cluster_with_disks(&[48; 6]);
+    let mut disk = cluster.disk();
+    let mut image = Region::filled(&mut disk, 0..4 * MIB);
+    cluster.command("snap create vol0@s").succeeds();
+    cluster.command("volume clone vol0@s clone").succeeds();
+    let mut tenant = Tenant {
+        next_extent: 1,
+        ..Tenant::default()
+    };
+    tenant.fill_the_disks(&mut disk);
+
+    // Zeros in a part of a kept block take a new block, so they use up whatever room is left.
+    let mut blocks = (MIB..4 * MIB).step_by(4096);
+    let refused = blocks.find(|&at| !is_accepted(disk.write_zeroes(at, 512)));
+    disk.trim(refused.expect("the disks are full"), 512).unwrap();
+
+    // The whole blocks between two such edges are zeroed all the same.
+    disk.trim(3584, 9216).unwrap();
+    assert_eq!(disk.read(4096, 8192).unwrap(), [0; 8192]);
+    image.read(&mut disk, 0..3584).unwrap();
+
+    cluster.command("volume attach clone").succeeds();
+    let mut clone = cluster.open_volume("clone");
+    for at in (0..4 * MIB).step_by(MIB as usize) {
+        clone.trim(at, 4096).unwrap();
+        image.read(&mut clone, at + 4096..at + 8192).unwrap();
+    }
+}
+
+#[test]
 fn a_sharers_write_that_waits_for_room_does_not_repeat_what_it_has_written() {
     let shape = Shape {
         servers: Some(6),

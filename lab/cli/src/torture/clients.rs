@@ -20,7 +20,7 @@ use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
 use crate::performance::machine::metrics;
-use crate::torture::load::{Plan, Recorder, Session};
+use crate::torture::load::{BALLAST, BALLAST_BYTES, FILLER, Filler, Plan, Recorder, Session};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
 pub(crate) const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
@@ -234,6 +234,27 @@ impl Clients {
             }
         }
         self.sessions = sessions;
+        Ok(())
+    }
+
+    /// Adds the client that fills and empties the disks to the load.
+    pub(crate) fn start_filler(&mut self, nodes: &Nodes, seed: u64) -> Result<()> {
+        let (cluster, mut admin) = (&nodes.testbed.cluster, nodes.admin()?);
+        admin.create_volume(VolumeSpec {
+            name: BALLAST.into(),
+            size_bytes: BALLAST_BYTES,
+            block_bytes: PAGE_BYTES,
+            code: cluster.settings().code,
+        })?;
+        let key = load_key(&cluster.add_client(FILLER)?.key_file)?;
+        admin.attach(BALLAST, FILLER, Access::Exclusive, false)?;
+        let node = Node::new(&Runtime::new()?, key, nodes.manager.clone())?;
+
+        self.recorder.expect_full_disks();
+        let neighbours = vec![ROAMING, WIDE, PRIVATE, SHARED];
+        let filler = Filler::new(admin, node, neighbours, seed)?;
+        let session = self.located(Session::filling(&self.recorder, LAB, filler));
+        self.sessions.push(session);
         Ok(())
     }
 

@@ -41,6 +41,9 @@ use crate::torture::nodes::Nodes;
 use crate::torture::outages::OutageChecker;
 use crate::torture::testbed::{Testbed, TestbedArguments};
 
+/// Torture's other volumes take over half of such disks.
+const SMALL_DISK_BYTES: i64 = 64 << 20;
+
 /// Start a cluster, break it in every way under checked load, and fail if any promise is broken
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,6 +62,9 @@ pub struct Arguments {
     /// The most calls a second on each connection
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// Use small disks, which a further client fills and empties over and over, amid snapshots. This leaves out the faults `manager-`
+    #[arg(long)]
+    full_disks: bool,
     /// Also have Porcupine judge the start of the busiest blocks. This needs Go and the source tree
     #[arg(long)]
     porcupine: bool,
@@ -72,7 +78,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         .seed
         .unwrap_or_else(|| rand::random::<u32>().into());
     let code = arguments.testbed.code;
-    let mut pools = FaultPools::new(seed, &arguments.only, &arguments.skip)?;
+    // Those faults demand that calls go on without a manager, but on full disks only a commit makes room.
+    let mut skip = arguments.skip.clone();
+    skip.extend(arguments.full_disks.then(|| "manager-".into()));
+    let mut pools = FaultPools::new(seed, &arguments.only, &skip)?;
     let shape = Shape {
         servers: Some(code.width() as u16 + 2),
         gateways: Some(GATEWAYS.len() as u16),
@@ -85,9 +94,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "torture at {code} with seed {seed}, in {}",
         testbed.directory().display()
     );
-    let nodes = Nodes::up(testbed)?;
+    let disk_bytes = arguments.full_disks.then_some(SMALL_DISK_BYTES);
+    let nodes = Nodes::up(testbed, disk_bytes)?;
     let mut clients = Clients::set_up(&nodes)?;
     clients.start_load(&nodes, seed, arguments.rate)?;
+    if arguments.full_disks {
+        clients.start_filler(&nodes, seed)?;
+    }
 
     let mut nemesis = Nemesis::new(nodes, clients, &pools, seed);
     let deadline = Instant::now() + Duration::from_secs(arguments.duration);

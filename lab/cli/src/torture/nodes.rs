@@ -42,10 +42,12 @@ pub(crate) struct Nodes {
     pub manager: ManagerAddress,
     states: BTreeMap<String, State>,
     log: File,
+    /// Each server's capacity, if it is not the file system's.
+    disk_bytes: Option<i64>,
 }
 
 impl Nodes {
-    pub(crate) fn up(testbed: Testbed) -> Result<Self> {
+    pub(crate) fn up(testbed: Testbed, disk_bytes: Option<i64>) -> Result<Self> {
         let network = Arc::<Network>::default();
         network.register_process(std::process::id(), LAB);
         let mut manager = testbed.cluster.manager_address()?;
@@ -61,6 +63,7 @@ impl Nodes {
             manager,
             states: BTreeMap::new(),
             log,
+            disk_bytes,
         };
         let all = nodes.testbed.cluster.nodes();
         all.iter()
@@ -85,6 +88,7 @@ impl Nodes {
             config["manager"]["addresses"] = self.manager.addresses.clone().into();
             if let Some(front) = front {
                 config.insert("advertise".into(), front.to_string().into());
+                limit_disk(config, self.disk_bytes);
             }
         })
     }
@@ -224,7 +228,8 @@ impl Nodes {
     }
 
     pub(crate) fn add_server(&mut self) -> Result<()> {
-        let node = self.testbed.cluster.add_server()?;
+        let limit = |config: &mut _| limit_disk(config, self.disk_bytes);
+        let node = self.testbed.cluster.add_configured_server(limit)?;
         self.stop(&node.name)?;
         self.configure(&node)?;
         self.start(&node.name)
@@ -308,5 +313,12 @@ impl Nodes {
                 scrub => Some(format!("the scrub has not finished: {scrub:?}")),
             })
         })
+    }
+}
+
+fn limit_disk(config: &mut toml::Table, disk_bytes: Option<i64>) {
+    let store = config.entry("store").or_insert(toml::Table::new().into());
+    if let (Some(store), Some(bytes)) = (store.as_table_mut(), disk_bytes) {
+        store.insert("capacity_bytes".into(), bytes.into());
     }
 }

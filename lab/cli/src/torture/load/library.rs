@@ -1,7 +1,7 @@
 //! A recorded client that calls through the client library, one call at a time.
 //!
 //! The library retries by itself, so an error ends the client and is reported as an incident. The one exception is a
-//! sharer's write of several sectors, whose outcome the library may be unable to learn.
+//! sharer's write of several sectors, whose outcome the library may be unable to learn, unless the disks are meant to fill.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -52,6 +52,9 @@ pub(super) fn run(
             request.command != Command::Read && request.length as usize > SECTOR_BYTES;
         if may_be_in_doubt && result == Err(Error::InDoubt) {
             caller.gave_up(call);
+        } else if result == Err(Error::Full) && caller.may_be_refused() {
+            caller.refused(call)?;
+            continue;
         } else if !caller.library_ended(call, result)? {
             break;
         }

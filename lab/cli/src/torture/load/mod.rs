@@ -5,6 +5,7 @@
 //! knows which faults are in force, so the owner decides whether a stall or an error breaks a
 //! promise.
 
+mod filler;
 mod library;
 mod nbd;
 mod recorder;
@@ -21,6 +22,7 @@ use stonework_client::Volume;
 use stonework_dev::wait_until;
 use stonework_lab_harness::nbd::Uri;
 
+pub(crate) use filler::{BALLAST, BALLAST_BYTES, FILLER, Filler};
 pub(crate) use recorder::{Call, Caller, Incident, IncidentKind, Recorder};
 pub(crate) use schedule::Plan;
 
@@ -74,6 +76,13 @@ impl Session {
         let volume = volume.clone();
         Self::spawn(recorder, host, name, move |caller, state| {
             library::run(caller, state, &volume, plan)
+        })
+    }
+
+    /// Starts the client that fills and empties the disks.
+    pub(crate) fn filling(recorder: &Arc<Recorder>, host: &str, filler: Filler) -> Self {
+        Self::spawn(recorder, host, BALLAST, move |caller, state| {
+            filler.run(caller, state)
         })
     }
 

@@ -20,6 +20,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_WAIT: Duration = Duration::from_millis(50);
+const ENOSPC: u32 = 28;
 const ESHUTDOWN: u32 = 108;
 
 pub(super) fn run(mut caller: Caller, state: &SessionState, uri: &Uri, plan: Plan) -> Result<()> {
@@ -96,6 +97,13 @@ fn run_connection(
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}
+                Err(ENOSPC)
+                    if matches!(call.request.command, Command::Write | Command::WriteZeroes)
+                        && caller.may_be_refused() =>
+                {
+                    let refused = caller.refused(call);
+                    recorded = std::mem::replace(&mut recorded, Ok(())).and(refused);
+                }
                 Err(error) => {
                     caller.gave_up(call);
                     schedule.lost(call.request);

@@ -6,8 +6,8 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
@@ -59,6 +59,8 @@ pub(crate) struct Recorder {
     calls: AtomicU64,
     slowest_ns: AtomicU64,
     slowest_began_ns: AtomicU64,
+    expects_full_disks: AtomicBool,
+    refusals: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -87,8 +89,15 @@ impl Recorder {
             calls,
             slowest_ns,
             slowest_began_ns,
+            expects_full_disks: AtomicBool::new(false),
+            refusals: AtomicU64::new(0),
             state: Mutex::new(state),
         }))
+    }
+
+    /// From now on a write may be refused for lack of room, and a trim may leave the blocks that it covers in part.
+    pub(crate) fn expect_full_disks(&self) {
+        self.expects_full_disks.store(true, SeqCst);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -111,8 +120,12 @@ impl Recorder {
         let slowest_seconds = self.slowest_ns.load(Relaxed) as f64 / 1e9;
         let calls = self.calls.load(Relaxed);
         let began = self.slowest_began_ns.load(Relaxed) as f64 / 1e9;
+        let refusals = match self.refusals.load(Relaxed) {
+            0 => String::new(),
+            count => format!("; {count} found the disks full"),
+        };
         format!(
-            "{calls} calls succeeded, the slowest in {slowest_seconds:.3} s, from {began:.3} by the history's clock"
+            "{calls} calls succeeded, the slowest in {slowest_seconds:.3} s, from {began:.3} by the history's clock{refusals}"
         )
     }
 
@@ -224,6 +237,12 @@ impl Caller {
         match self.written(call) {
             Some(value) => {
                 self.split(call, ended_ns, std::iter::repeat(Action::Write(value)));
+                if call.request.command == Command::Trim && self.may_be_refused() {
+                    let sectors = self.block_sectors as u8;
+                    let is_edge = |it: &&mut Record| it.end_sector - it.first_sector < sectors;
+                    let edges = self.records.iter_mut().filter(is_edge);
+                    edges.for_each(|it| it.action = Action::Attempt(value));
+                }
                 let mut state = self.recorder.state();
                 let recent = state.recent_writes.entry(self.volume).or_default();
                 recent.push_front(call.request);
@@ -244,6 +263,29 @@ impl Caller {
         let writes = state.recent_writes.get(&self.volume).into_iter().flatten();
         let command = Command::Read;
         writes.map(|&write| Request { command, ..write }).collect()
+    }
+
+    /// Whether the disks may be full.
+    pub(crate) fn may_be_refused(&self) -> bool {
+        self.recorder.expects_full_disks.load(SeqCst)
+    }
+
+    /// Records a write that found the disks full. Some of it may have taken effect, but none may from now on.
+    pub(crate) fn refused(&mut self, call: Call) -> Result<()> {
+        let value = self.written(call).context("a read found the disks full")?;
+        self.recorder.refusals.fetch_add(1, Relaxed);
+        let now_ns = self.recorder.clock.latest_ns();
+        self.split(call, now_ns, std::iter::repeat(Action::Attempt(value)));
+        self.recorder.append(&self.records)
+    }
+
+    /// Another client, which only reads a snapshot of this volume. It notes no incident.
+    pub(crate) fn visit(&self, volume: &str, block_bytes: u32) -> Self {
+        Self {
+            served: true,
+            block_sectors: u64::from(block_bytes) / SECTOR,
+            ..Self::new(&self.recorder, volume)
+        }
     }
 
     /// Records a call that failed or got no answer.
