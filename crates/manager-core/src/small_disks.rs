@@ -66,8 +66,21 @@ pub(crate) fn awaits_acceptance(registry: &Registry, server: ServerId) -> bool {
     has_shrunk_alone(registry, server) && !is_tiny(registry, server, |entry| entry.capacity.slots)
 }
 
+/// Whether the server limits its groups by a size that is well below every other's. A liar's claim looks the same,
+/// and only an admin can tell the two apart.
+pub(crate) fn is_believed_smaller(registry: &Registry, server: ServerId) -> bool {
+    let own = &registry.servers[&server];
+    !is_undersized(registry, server)
+        && are_few(registry, server, |entry| {
+            !is_well_below(own, entry.capacity.slots)
+        })
+}
+
+fn is_well_below(entry: &ServerEntry, slots: u64) -> bool {
+    entry.capacity.slots < slots - slots / 8
+}
+
 fn has_shrunk_alone(registry: &Registry, server: ServerId) -> bool {
-    let is_well_below = |entry: &ServerEntry, slots: u64| entry.capacity.slots < slots - slots / 8;
     let has_shrunk = |entry: &ServerEntry| is_well_below(entry, entry.peak_slots);
     let own = &registry.servers[&server];
     has_shrunk(own)

@@ -11,6 +11,9 @@
 //! A volume's *fair* loan is its credit, and its share by data of the rest of the pool. It may borrow more while
 //! that is free and nobody lacks theirs. A holder can lie about its copies. So no credit exceeds the volume's
 //! charge, which the members' votes bound, and an eighth of the pool is always shared by data.
+//!
+//! Free room holds no garbage, and few guests burst at once. So the volumes of a server have one *reserve* in common,
+//! which is as large as the bursts that it has lately been asked for.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -44,8 +47,15 @@ const COPIES_PER_CREDIT: f64 = 2.0;
 /// This fraction of a pool is shared by data, whatever the credits are.
 const BY_DATA_FRACTION: u64 = 8;
 
-/// This fraction is kept free, so that new blocks and bursts need not wait for a recall.
-const RESERVE_FRACTION: u64 = 16;
+/// So much of a pool is kept free at least and at most, so that new blocks and bursts need not wait for a recall.
+const MIN_RESERVE_FRACTION: u64 = 16;
+const MAX_RESERVE_FRACTION: u64 = 4;
+
+/// A reserve is kept for a burst's like for this long.
+const BURST_MEMORY: Duration = Duration::from_secs(60);
+
+/// A volume may keep the reserve for this long, so that it is not told to clean amid its burst.
+const BURST_TIME: Duration = Duration::from_secs(2);
 
 /// A server is contested for this long after a borrower has found too little on it.
 const CONTEST_TIME: Duration = Duration::from_secs(2);
@@ -60,7 +70,7 @@ pub(super) enum Wish {
     Ahead,
     /// It gets half of what is free beyond the reserve, unless others lack their share.
     Copies,
-    /// It gets half of what is free.
+    /// It gets what is free, but for a little that new blocks may need.
     Burst,
 }
 
@@ -68,6 +78,8 @@ pub(super) enum Wish {
 struct Pool {
     lendable_parts: u64,
     reserved_parts: u64,
+    /// What of the reserve no burst gets.
+    last_parts: u64,
     charged_parts: u64,
     credit: f64,
     shares_in_use: u64,
@@ -86,6 +98,10 @@ pub(super) struct Loans {
     unit: f64,
     /// Until when each server is contested, and the parts that were last missed on it.
     contests: BTreeMap<ServerId, (Instant, u64)>,
+    /// The most that a burst has lately asked of each server, and until when that counts.
+    bursts: BTreeMap<ServerId, (Instant, u64)>,
+    /// Until when each of these volumes is in a burst.
+    bursting: BTreeMap<VolumeId, Instant>,
 }
 
 impl Loans {
@@ -96,6 +112,8 @@ impl Loans {
             group_credits: BTreeMap::new(),
             unit: 1.0,
             contests: BTreeMap::new(),
+            bursts: BTreeMap::new(),
+            bursting: BTreeMap::new(),
         };
         let volumes = (registry.kept_volumes().iter()).map(|&id| registry.volume(id));
         for volume in volumes.filter(|it| excess_garbage_parts(it) > 0 && !mutant!(forgets_loans)) {
@@ -159,6 +177,9 @@ impl Loans {
         wish: Wish,
         now: Instant,
     ) {
+        if wish == Wish::Burst {
+            self.note_burst(registry, next, wished_parts, now);
+        }
         let pools = self.pools(registry, next);
         let due_parts = wished_parts.min(self.fair_among(registry, &pools, next, needed_parts));
         let mut left = promises.left_parts(registry, next, Purpose::Wish);
@@ -173,17 +194,47 @@ impl Loans {
                 self.contests
                     .insert(*server, (now + CONTEST_TIME, missed_parts - left[server]));
             }
-            let kept_parts = match wish {
-                Wish::Copies if self.missed_parts(*server, now).is_some() => u64::MAX,
-                Wish::Copies => pool.reserved_parts,
-                Wish::Burst => 0,
-                Wish::Ahead => u64::MAX,
+            let free_parts = left[server];
+            let lent_parts = match wish {
+                Wish::Copies if self.missed_parts(*server, now).is_some() => 0,
+                Wish::Copies => free_parts.saturating_sub(pool.reserved_parts) / 2,
+                Wish::Burst => free_parts - pool.last_parts.min(free_parts.div_ceil(2)),
+                Wish::Ahead => 0,
             };
-            (left.entry(*server)).and_modify(|parts| *parts = parts.saturating_sub(kept_parts) / 2);
+            left.insert(*server, lent_parts);
         }
         if !pools.is_empty() {
             raise_within(registry, next, wished_parts, &mut left);
         }
+    }
+
+    fn note_burst(
+        &mut self,
+        registry: &Registry,
+        volume: &Volume,
+        wished_parts: u64,
+        now: Instant,
+    ) {
+        mutant!(reserve_ignores_bursts => return);
+        let each_parts =
+            wished_parts.saturating_sub(quota_parts(volume)) / volume.shares.len() as u64;
+        let mut asked = BTreeMap::<_, u64>::new();
+        servers_of(registry, volume).for_each(|it| *asked.entry(it).or_default() += each_parts);
+        for (server, parts) in asked {
+            let (until, most_parts) = self.bursts.entry(server).or_insert((now, 0));
+            if 2 * parts >= *most_parts {
+                (*until, *most_parts) = (now + BURST_MEMORY, parts.max(*most_parts));
+            }
+        }
+        self.bursting.insert(volume.id, now + BURST_TIME);
+    }
+
+    /// What the reserves of the volume's servers have for it, if it is in a burst.
+    fn burst_parts(&self, pools: &BTreeMap<ServerId, Pool>, volume: &Volume, now: Instant) -> u64 {
+        let is_bursting = self.bursting.get(&volume.id).is_some_and(|&it| now < it);
+        let reserves = pools.values().map(|it| it.reserved_parts);
+        let widths = pools.len() as u64 / volume.code.width() as u64;
+        u64::from(is_bursting) * reserves.min().unwrap_or(0) * widths.max(1)
     }
 
     fn missed_parts(&self, server: ServerId, now: Instant) -> Option<u64> {
@@ -191,9 +242,15 @@ impl Loans {
         (now < until).then_some(parts)
     }
 
-    /// Whether any server is contested.
-    pub(super) fn has_contests(&mut self, now: Instant) -> bool {
+    /// Forgets the contests and bursts that are over.
+    pub(super) fn expire(&mut self, now: Instant) {
         self.contests.retain(|_, (until, _)| now < *until);
+        self.bursts.retain(|_, (until, _)| now < *until);
+        self.bursting.retain(|_, until| now < *until);
+    }
+
+    /// Whether any server is contested.
+    pub(super) fn has_contests(&self) -> bool {
         !self.contests.is_empty()
     }
 
@@ -215,7 +272,11 @@ impl Loans {
         if quota_parts <= charge_parts + TRIFLE_PARTS {
             return None;
         }
-        let fair_parts = self.fair_parts(registry, volume).max(charge_parts);
+        let pools = self.pools(registry, volume);
+        let fair_parts = self
+            .fair_among(registry, &pools, volume, 0)
+            .max(charge_parts)
+            + self.burst_parts(&pools, volume, now);
         let margin_parts = ((fair_parts - charge_parts) / 8)
             .max(quota_parts / 256)
             .max(TRIFLE_PARTS);
@@ -268,10 +329,14 @@ impl Loans {
             credit += self.group_credits.get(&group.id).unwrap_or(&0.0) / self.unit;
         }
         let parts = usable_parts(registry, server).saturating_sub(charged_parts);
-        let reserved_parts = parts.div_ceil(RESERVE_FRACTION);
+        // A reserve is refilled once half of it has gone.
+        let least_parts = parts.div_ceil(MIN_RESERVE_FRACTION);
+        let burst_parts = self.bursts.get(&server).map_or(0, |&(_, parts)| 2 * parts);
+        let reserved_parts = (burst_parts.min(parts / MAX_RESERVE_FRACTION)).max(least_parts);
         Pool {
             lendable_parts: parts - reserved_parts,
             reserved_parts,
+            last_parts: least_parts / 2,
             charged_parts,
             credit,
             shares_in_use,
@@ -331,6 +396,7 @@ mod tests {
         let pool = Pool {
             lendable_parts: 1600,
             reserved_parts: 100,
+            last_parts: 50,
             charged_parts: 10_000,
             credit: 1e9,
             shares_in_use: 2,

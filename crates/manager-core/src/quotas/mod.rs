@@ -423,7 +423,8 @@ impl Quotas {
             }
         }
 
-        if !self.loans.has_contests(now) || !registry.is_current() {
+        self.loans.expire(now);
+        if !self.loans.has_contests() || !registry.is_current() {
             return;
         }
         for id in self.rota.next(registry.kept_volumes(), LOANS_PER_REVIEW) {

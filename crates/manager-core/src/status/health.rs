@@ -586,6 +586,14 @@ impl<'a> HealthReport<'a> {
                     "{name} has a nearly full disk; trim or delete volumes, or add servers"
                 ));
             }
+            if quotas::is_nearly_full(self.registry, id)
+                && small_disks::is_believed_smaller(self.registry, id)
+            {
+                notes.push(format!(
+                    "{name} says that it is much smaller than the other servers, and limits its groups; if it was \
+                     given more, state that with `stonework server set-size`"
+                ));
+            }
             if small_disks::awaits_acceptance(self.registry, id) {
                 notes.push(format!(
                     "{name} claims a smaller disk than it had or was stated to have, and its groups may outgrow it; if that is \

@@ -193,6 +193,28 @@ fn a_volume_that_bursts_gets_a_loan_before_its_first_commit() {
 }
 
 #[test]
+fn after_a_burst_the_servers_keep_room_free_for_the_next() {
+    let (mut world, names) = (lived_in(), ["a", "b", "c", "d"]);
+    let free_parts = |world: &mut World| {
+        churn(world, &names, 40);
+        world.servers[0].usage.slots * 97 / 100 - world.promised_parts(0)
+    };
+    let before = free_parts(&mut world);
+
+    let room = Petition::Room {
+        quota_parts: 0,
+        wished_parts: world.quota_parts("a") + 40,
+    };
+    let attachment = world.find(B, "a").unwrap().attachment;
+    world.petition(B, &attachment, room).unwrap();
+    let after = free_parts(&mut world);
+    assert!(
+        after >= 14 && after > before,
+        "a promise is broken: Stall: {before} parts were free before a burst, and {after} after it"
+    );
+}
+
+#[test]
 fn a_write_that_is_acknowledged_while_parts_are_being_returned_survives_a_close() {
     let mut world = World::with_disks(6, 400, 8 * MIB);
     world.create_on(A, "v", 4 * MIB);

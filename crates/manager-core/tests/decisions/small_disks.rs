@@ -45,6 +45,22 @@ fn a_server_that_was_always_smaller_is_believed_even_after_an_absurd_claim() {
 }
 
 #[test]
+fn a_server_that_was_always_smaller_is_named_once_it_limits_its_groups() {
+    let mut world = World::with_disks(6, 240, 8 * MIB);
+    (1..6).for_each(|index| world.servers[index].usage.slots = 400);
+    let named = |world: &mut World| {
+        let notes = world.status().notes.into_iter();
+        Vec::from_iter(notes.filter(|it| it.contains("set-size")))
+    };
+    world.create_on(A, "v", 1024 * MIB);
+    assert_eq!(named(&mut world), [""; 0]);
+
+    assert_eq!(world.fill(A, "v", 64, 1), Err(Error::Full));
+    world.commit(A, "v");
+    assert!(matches!(&named(&mut world)[..], [note] if note.starts_with("s0 ")));
+}
+
+#[test]
 fn more_than_f_servers_that_shrink_are_believed() {
     assert_keeps_its_margin_when_full(shrunk_to(&[240, 320]));
 }

@@ -167,7 +167,8 @@ fn a_guests_trim_succeeds_where_zeros_would_take_room() {
     // Zeros in a part of a kept block take a new block, so they use up whatever room is left.
     let mut blocks = (MIB..4 * MIB).step_by(4096);
     let refused = blocks.find(|&at| !is_accepted(disk.write_zeroes(at, 512)));
-    disk.trim(refused.expect("the disks are full"), 512).unwrap();
+    disk.trim(refused.expect("the disks are full"), 512)
+        .unwrap();
 
     // The whole blocks between two such edges are zeroed all the same.
     disk.trim(3584, 9216).unwrap();
