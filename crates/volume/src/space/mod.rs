@@ -51,6 +51,9 @@ const MAX_GENTLE_USE: f64 = 0.25;
 /// and would otherwise stand still before each commit lands.
 const OUTRUN_PATIENCES: u32 = 2;
 
+/// About what a cleaner gains in a second beside a burst, with which it shares the disks, in full buffers.
+const GAINED_PACKS: u64 = 4;
+
 /// What a commit is to do about space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Effort {
@@ -298,9 +301,13 @@ impl Space {
         let spare = (self.quota.parts())
             .saturating_sub(taken.saturating_add(self.quota.usage().index_parts));
         let (appetite, most) = (self.appetite.blocks(), self.tuning.cleaning_blocks);
+        // A burst that has only filled holes says nothing about the cleaner.
+        let lead = u64::from(self.last.has_cleaned)
+            * (self.appetite).lead_blocks(GAINED_PACKS * self.tuning.pack_blocks);
         Shares::new(
             spare,
             self.parts(appetite.min(most)),
+            self.parts(lead.min(most)),
             self.cleaners_parts(),
             self.parts(most),
         )
