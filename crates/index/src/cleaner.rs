@@ -146,6 +146,7 @@ impl Cleaner<'_> {
         self.survey(census, progress, ahead.as_ref(), &mut cleaned)
             .await;
 
+crate::probe(self.volume.id, format_args!("census did={} dead={} victims={}", cleaned.has_begun_census, census.dead.iter().map(|it| it.1.len()).sum::<usize>(), census.data_victims.len())); //P
         let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
         cleaned.wanted_parts = self.cleaning.wanted_parts;
         for (segment, parts) in census.dead.split_off(kept) {

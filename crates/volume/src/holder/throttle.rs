@@ -82,6 +82,7 @@ impl Throttle {
         self.account(writer);
 
         let (shortage, paced_until) = self.admit(&mut shared.backlog.borrow_mut(), writer, space);
+if shortage != self.shortage { let load = writer.load(); stonework_index::probe(shared.session().volume().id, format_args!("wait s={shortage:?} data={} notices={} packing={} unpacked={} act={}", writer.book().data_bytes() >> 10, writer.book().notice_bytes() >> 10, load.packing_blocks, load.unpacked_blocks, load.active.parts)); } //P
         self.count_wait(shortage);
         space.keep_up_with(&writer.load());
         if space.take_exhaustion(&writer.load()) && shortage == Some(Shortage::Space) {

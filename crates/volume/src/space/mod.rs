@@ -454,6 +454,7 @@ impl Space {
             Effort::Shrink => self.plan_shrinking(load),
         };
 
+stonework_index::probe(self.segments.session().volume().id, format_args!("begin e={effort:?} q={} free={} room={} target={} act={} res={} want={} allow={} ahead={} gentle={} pace={} app={} log={} dem={:?}", self.quota.parts(), self.segments.free_parts(), self.room(load), self.target_room(), load.active.parts, self.reserved_parts(load), plan.cleaning.wanted_parts, plan.cleaning.allowed_parts, plan.cleaning.ahead_parts, plan.cleaning.is_gentle as u8, plan.pace.is_some() as u8, self.appetite.blocks() / 64, self.segments.session().volume().log.quota_bytes >> 10, self.segments.session().credentials().demands.loan)); //P
         let (cleaning, free_parts) = (plan.cleaning, self.segments.free_parts());
         let (taken, copied_parts) = match self.ahead_parts.take() {
             Some(ahead) => (self.held_parts() + load.active.parts, ahead),
@@ -691,6 +692,7 @@ impl Space {
         }
         (self.quota).end_commit(load, usage, commit.effort, commit.has_more);
 
+stonework_index::probe(self.segments.session().volume().id, format_args!("end q={} free={} room={} act={}", self.quota.parts(), self.segments.free_parts(), self.room(load), load.active.parts)); //P
         let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts
             || self.ahead_parts.is_some();
         self.last = LastCommit {

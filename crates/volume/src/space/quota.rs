@@ -309,6 +309,7 @@ impl Quota {
     /// A manager has answered this petition.
     pub fn note_answer(&mut self, asking: Asking) -> Answer {
         // The manager may have counted parts that the holder has meanwhile returned.
+stonework_index::probe(self.segments.session().volume().id, format_args!("answer need={} wish={} from={} to={}", asking.needed, asking.wished, asking.quota, self.parts())); //P
         let has_fallen = self.is_returning || self.returned_at > asking.sent_at;
         if self.parts() > asking.quota {
             self.ask_after = self.time();

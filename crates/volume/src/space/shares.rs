@@ -28,6 +28,7 @@ impl Shares {
     /// Free room cannot hold garbage, so large cleanings copy more for what they gain, and small ones commit
     /// more often. The square root balances the two. A large volume's commits also rewrite many pages.
     pub fn new(spare: u64, appetite: u64, lead: u64, least: u64, most: u64) -> Self {
+static LEAD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::knob("LEAD", 1)); let lead = lead * *LEAD; //P
         let thrifty = (COMMIT_COST_PARTS * spare).isqrt().max(spare / 32);
         let cleaners = thrifty
             .max(appetite.min(spare / 8))
