@@ -77,7 +77,7 @@ The rows then followed one another. The copies are the gateway's count. The scri
 
 ## What is open
 
-- A holder that can return nothing does not answer an urgent recall. Its uncommitted data looks like a loan, so a neighbour may wait a second for its new log. That is the likely cause of a pause of 1.1 to 1.4 s near the end of a first fill of nearly full disks. The commit 44e219b5, which the history keeps and the product lacks, mends it, but two tests of neighbours then wait for a new log that no longer comes.
+- A holder that can return nothing does not answer an urgent recall. Its uncommitted data looks like a loan, so a neighbour may wait a second for its new log. That is the likely cause of a pause of 1.1 to 1.4 s near the end of a first fill of nearly full disks. The commit 44e219b5, which the history keeps and the product lacks, mends it, but two tests of neighbours then wait for a new log that no longer comes. [It has since been applied](3600-what-a-bursts-writes-waited-for.md).
 - New blocks that need more than the free sixteenth have up to eight borrowers of a server clean all their garbage away, and not just what is needed.
 - Each close of a shared volume asks for room, which lifts a recall in the background. So such a volume gives space back only when somebody needs it.
 

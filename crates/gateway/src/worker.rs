@@ -407,6 +407,7 @@ impl Worker {
         if has_reads && written_bytes.sum::<u64>() >= MIN_BYTES_TO_OVERTAKE {
             self.network.turn();
         }
+static SPLIT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("SPLIT").is_ok()); if *SPLIT && others.len() >= 16 && others.len() > self.in_flight_requests.len() { self.start(others.drain(..others.len() / 2)); self.network.turn(); } //P
         self.start(others.drain(..));
         self.new_reads = reads;
         self.new_others = others;

@@ -27,6 +27,10 @@ const INDEX_BYTES_PER_STEP: u64 = 8;
 /// A commit that copies may walk so many times as far as another, to end a census in time.
 const MAX_STEPS_FACTOR: u64 = 16;
 
+/// The guest's room lasts for only a few commits. So a census of more steps than this, which take some tens of
+/// milliseconds, begins while there is still something to copy, and is spread over those commits.
+const MAX_UNSPREAD_STEPS: u64 = 1 << 19;
+
 /// A commit that must be quick takes a census only if it costs less than this, which is an index of
 /// about a MiB.
 const MAX_QUICK_COST: u64 = 4096;
@@ -142,6 +146,7 @@ impl Cleaner<'_> {
         self.survey(census, progress, ahead.as_ref(), &mut cleaned)
             .await;
 
+crate::probe(self.volume.id, format_args!("census did={} dead={} victims={}", cleaned.has_begun_census, census.dead.iter().map(|it| it.1.len()).sum::<usize>(), census.data_victims.len())); //P
         let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
         cleaned.wanted_parts = self.cleaning.wanted_parts;
         for (segment, parts) in census.dead.split_off(kept) {
@@ -299,10 +304,13 @@ impl Cleaner<'_> {
         let room = self.copy_parts() + self.ahead_parts();
         let has_enough = gain > 0 && room > 0 && (gain >= wanted_parts || parts >= room);
 
-        // A census that takes many commits must begin while there is still something to copy.
-        let is_running_low = self.census_steps() > self.limits.steps
-            && census.data_victims.len() <= census.chosen_victims / 2;
+        let is_running_low =
+            self.is_spread() && census.data_victims.len() <= census.chosen_victims / 2;
         is_due || !has_enough || is_running_low
+    }
+
+    fn is_spread(&self) -> bool {
+        self.census_steps() > self.limits.steps.min(MAX_UNSPREAD_STEPS)
     }
 
     /// About the steps of both walks.
@@ -368,7 +376,7 @@ impl Cleaner<'_> {
             moving: ahead.map(|it| &it.victims),
             // Twice as many victims as are needed leave a choice of neighbours.
             parts: (self.cleaning.wanted_parts).saturating_mul(2 * u64::from(may_copy)),
-            blocks: self.census_cost().saturating_mul(2),
+            blocks: (self.census_cost()).saturating_mul(2 << u8::from(self.is_spread())),
             memory_bytes: self.limits.victim_bytes,
             pinned_through: self.pinned_through(),
             unpinned_parts: self.volume.unpinned_parts(),
@@ -377,6 +385,12 @@ impl Cleaner<'_> {
         let until = match self.volume.is_used_by(&context.manager_key()) {
             true => context.now() + MAX_CLOSING_WALK,
             false => Duration::MAX,
+        };
+        let has_victims = may_copy && self.steps_per_lot(census) > 0;
+        let may_wait = !self.cleaning.recount && !was_evicted && !self.volume.log.is_fenced;
+        let steps = match has_victims && may_wait && self.is_spread() && survey.steps_per_lot > 0 {
+            true => steps.min(MAX_UNSPREAD_STEPS / 4),
+            false => steps,
         };
         let steps = steps.max(survey.steps_per_lot * u64::from(may_copy));
         let allowance = Allowance { steps, until };

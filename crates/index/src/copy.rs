@@ -34,11 +34,13 @@ pub(crate) enum Haste {
 
 impl Haste {
     fn batches(self) -> usize {
+if self != Self::Gentle { return crate::knob("BATCHES", 2) as usize; } //P
         if self == Self::Gentle { 1 } else { 2 }
     }
 
     /// The segments that each batch reads at once.
     fn reads(self) -> usize {
+if self == Self::Gentle { return crate::knob("READS", 4) as usize; } //P
         if self == Self::Gentle { 4 } else { 64 }
     }
 

@@ -40,12 +40,21 @@ impl Input<'_> {
         self.0.split_off_first().copied()
     }
 
+    /// A census decodes a dozen numbers for each extent, and nearly all are short.
+    #[inline(always)]
     pub fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
-        let number;
-        (number, self.0) = unsigned_varint::decode::u64(self.0).ok()?;
+        let number: u64;
+        (number, self.0) = match *self.0 {
+            [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+            [low, high @ 1..0x80, ref rest @ ..] => {
+                (u64::from(low - 0x80) | u64::from(high) << 7, rest)
+            }
+            _ => unsigned_varint::decode::u64(self.0).ok()?,
+        };
         number.try_into().ok()
     }
 
+    #[inline]
     pub fn segment(&mut self, volume: VolumeId) -> Option<SegmentId> {
         Some(SegmentId {
             volume,
@@ -72,6 +81,7 @@ pub(crate) struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    #[inline(always)]
     fn parse(input: &mut Input<'a>, last_end: u64) -> Option<Self> {
         let start = last_end.checked_add(input.number()?)?;
         let end = start.checked_add(input.number()?)?;
@@ -173,5 +183,22 @@ impl List {
             }
             None
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_numbers_are_read_as_the_library_reads_them() {
+        for pair in 0..=u16::MAX {
+            let bytes = [pair as u8, (pair >> 8) as u8, 1];
+            for bytes in [&bytes[..1], &bytes[..2], &bytes[..]] {
+                let mut input = Input(bytes);
+                let read = input.number::<u64>().map(|number| (number, input.0));
+                assert_eq!(read, unsigned_varint::decode::u64(bytes).ok());
+            }
+        }
     }
 }

@@ -30,6 +30,7 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
+    #[inline]
     pub fn new(blocks: Range<u64>, value: Value) -> Self {
         assert!(blocks.start < blocks.end);
         Self {
@@ -44,12 +45,14 @@ impl Extent {
     }
 
     /// The blocks that are also in `blocks`, of which there must be some.
+    #[inline]
     pub fn within(&self, blocks: Range<u64>) -> Self {
         let blocks = self.start.max(blocks.start)..self.end.min(blocks.end);
         Self::new(blocks.clone(), self.value_at(blocks.start))
     }
 
     /// The segment and the blocks of it that the extent points at, if it is data.
+    #[inline]
     pub fn source(&self) -> Option<(SegmentId, Range<usize>)> {
         let Value::Data { segment, first, .. } = self.value else {
             return None;

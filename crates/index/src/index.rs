@@ -231,6 +231,7 @@ impl Index {
             } => Haste::Gentle,
             _ => Haste::Hasty,
         });
+crate::probe(volume.id, format_args!("prepare")); //P
         let stamped = std::mem::take(&mut changes.stamps);
         let (copied_blocks, renewed_blocks) = match volume.is_flattening() {
             true => (changes.copied_blocks, 0),
@@ -266,6 +267,7 @@ impl Index {
             limits: self.0.reservation.borrow().limits(self.0.limits),
         };
         let mut cleaned = cleaner.run(&mut census, &mut progress, ahead).await;
+crate::probe(volume.id, format_args!("copied parts={} drops={}", parts_of(&cleaned.segments), cleaned.drops.values().map(|it| it.len()).sum::<usize>())); //P
         cleaned.pages.extend(batch.pages);
         cleaned.pages.sort_unstable();
         if cleaned.has_begun_census {
@@ -279,6 +281,7 @@ impl Index {
         };
         let ahead = cleaner.go_ahead(&mut census, &cleaned, &extents).await;
         let ahead_parts = (ahead.as_ref()).map(|it| it.blocks.div_ceil(tree.part_blocks()));
+crate::probe(volume.id, format_args!("ahead parts={}", ahead_parts.unwrap_or(0))); //P
         self.0.ahead.set(ahead);
         extents.extend(stamped.into_iter().map(stamps::extent));
         let (mut replaced, mut index_parts) = (Vec::new(), 0);
@@ -299,6 +302,7 @@ impl Index {
             since.changed_blocks *= u64::from(!cleaned.has_ended_renewal);
         }
 
+crate::probe(volume.id, format_args!("index parts={index_parts}")); //P
         let taken_parts = index_parts + parts_of(&cleaned.segments);
         adds.extend(cleaned.segments);
         let live_blocks =

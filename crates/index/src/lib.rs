@@ -154,3 +154,5 @@ pub struct Usage {
     /// The parts that the index takes at most, once its garbage has been cleaned.
     pub index_parts: u64,
 }
+#[allow(missing_docs)] pub fn probe(volume: stonework_map::VolumeId, line: std::fmt::Arguments) { use std::io::Write; static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::OpenOptions::new().create(true).append(true).open(std::env::var("PROBE").ok()?).ok()); if let Some(mut file) = FILE.as_ref() { let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64(); _ = file.write_all(format!("{now:.4} {} {line}\n", volume.0 % 1000).as_bytes()); } } //P
+#[allow(missing_docs)] pub fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) } //P

@@ -264,6 +264,7 @@ fn put_value(bytes: &mut Vec<u8>, value: Value) -> u8 {
     }
 }
 
+#[inline(always)]
 fn parse_value(run: &Run, own: SegmentId) -> Option<Value> {
     let mut body = run.body;
     let value = match run.kind {

@@ -450,3 +450,20 @@ fn a_recovering_manager_whose_shared_log_is_fenced_refuses_no_sharer_its_room() 
         "a promise is broken: Wrong: ENOSPC on empty disks"
     );
 }
+
+#[test]
+fn uncommitted_data_that_looks_like_a_loan_keeps_nobody_waiting_for_a_new_log() {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    world.create_on(A, "v", 1024 * MIB);
+    world.create_on(B, "needy", 1024 * MIB);
+    world.fill(A, "v", 72, 1).unwrap();
+    let (log, began_at) = (world.record("v").log.id, world.now);
+
+    assert!(world.fill(B, "needy", 64, 1).is_err());
+    assert_eq!(
+        world.record("v").log.id,
+        log,
+        "after {:?}",
+        world.now - began_at
+    );
+}

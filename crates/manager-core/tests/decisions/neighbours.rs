@@ -176,10 +176,14 @@ fn world_with_a_queued_write(progress: Progress) -> (World, Task<Result<Reply, E
     open(&mut world, "liar");
     world.hosts[A].is_deaf = true;
 
-    // The write is queued while its holder leaves the log, and the next log has no room for it.
+    // The holder misses the recall, and must leave its log. The write is queued meanwhile, and the next log has no
+    // room for it.
     let log = world.record("v").log.id;
+    world.hosts[B].is_paused = true;
     petition(&mut world, "liar", ALL_ROOM);
     world.run_until(|world| world.credentials("v").demands.retire.is_some());
+    world.hosts[B].is_paused = false;
+    world.run(SECOND / 1000);
     let (offset, data) = (MIB, vec![3; 4 * MIB as usize].into());
     let new_blocks = world.attempt(B, "v", Request::Write { offset, data }, progress);
     world.run_until(|world| world.record("v").log.id != log);

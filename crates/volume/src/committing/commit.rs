@@ -155,6 +155,7 @@ impl Committer {
                 let votes = changes.map(|(change, proofs)| self.collect_votes(change, proofs));
                 commit.catalogs = join_all(votes).await;
 
+stonework_index::probe(session.volume().id, format_args!("voted")); //P
                 before_petition(&mut commit).await;
                 stonework_mutant::mutant!(names_late_barrier => commit.barrier = session.credentials().demands.barriers.demanded());
                 let petition = Petition::Commit(Box::new(commit.clone()));

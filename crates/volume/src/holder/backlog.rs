@@ -383,30 +383,41 @@ impl Backlog {
         }
     }
 
-    /// The whole parts that the small writes at the front fill together, if they fill any. In the log they
-    /// would cost twice their size, and then be packed all the same.
-    pub fn gather(&self) -> Option<Next> {
-        let (mut runs, mut blocks) = (SmallVec::<[_; 16]>::new(), 0);
-        for Waiting { piece, .. } in &self.queue {
-            let is_small = (piece.data_blocks()).is_some_and(|own| own < self.direct_blocks);
-            if !is_small || piece.edge().is_some() || blocks >= MAX_SEGMENT_BLOCKS as u64 {
-                break;
-            }
-            blocks += piece.blocks().count() as u64;
-            runs.push(piece.blocks());
-        }
-        let parts = blocks.min(MAX_SEGMENT_BLOCKS as u64) / self.part_blocks;
-        if parts == 0 {
-            return None;
+    /// What fills one whole part, two, and so on, from the writes at the front. In the log they would cost twice
+    /// their size, and then be packed all the same. A small write waits for a large one only if `takes_large`.
+    pub fn gather(&self, takes_large: bool) -> Vec<Next> {
+        let is_taken = |blocks: u64| takes_large || blocks < self.direct_blocks;
+        let pieces = self.queue.iter().map(|waiting| &waiting.piece);
+        let writes = pieces.take_while(|piece| piece.data_blocks().is_some_and(is_taken));
+        let mut sums = writes.clone().scan(0, |sum, piece| {
+            *sum += piece.blocks().count() as u64;
+            Some(*sum)
+        });
+        if !sums.any(|sum| sum >= self.part_blocks) {
+            return Vec::new();
         }
 
-        // Writes that overlap would leave a part half empty.
-        runs.sort_unstable_by_key(|run| run.start);
-        let are_disjoint = runs.is_sorted_by(|left, right| left.end <= right.start);
-        are_disjoint.then_some(Next::Write {
-            blocks: parts * self.part_blocks,
-            runs: runs.len() as u64,
-        })
+        // A block that is written twice is stored once, and the second write may split the first.
+        let (mut offers, mut covered) = (Vec::new(), Tops::default());
+        let (mut taken, mut runs, mut room) = (0, 0, self.part_blocks);
+        for mut own in writes.map(Piece::blocks) {
+            own.end = own.end.min(own.start + MAX_SEGMENT_BLOCKS as u64 - taken);
+            if own.is_empty() {
+                break;
+            }
+            runs += 1 + u64::from(covered.runs(own.clone()).next().is_some());
+            for mut gap in covered.gaps(own.clone()) {
+                while gap.end - gap.start >= room {
+                    gap.start += std::mem::replace(&mut room, self.part_blocks);
+                    let blocks = taken + gap.start - own.start;
+                    offers.push(Next::Write { blocks, runs });
+                }
+                room -= gap.end - gap.start;
+            }
+            taken += own.end - own.start;
+            covered.raise(own, ());
+        }
+        offers
     }
 
     /// The blocks in the queue, if all its changes are writes that may wait to be [gathered](Self::gather), and
@@ -512,6 +523,9 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     fn extent(blocks: Range<u64>, byte: u8) -> Extent {
@@ -544,6 +558,28 @@ mod tests {
             unit_blocks: 1,
             part_blocks: 64,
             direct_blocks: 32,
+        }
+    }
+
+    #[test]
+    fn gathered_writes_fill_whole_parts_however_they_overlap() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..500 {
+            let mut backlog = backlog();
+            for _ in 0..rng.random_range(1..60) {
+                let start = rng.random_range(0..400);
+                write(
+                    &mut backlog,
+                    extent(start..start + rng.random_range(1..80), 1),
+                );
+            }
+            let offers = backlog.gather(rng.random());
+            let parts = rng.random_range(0..=offers.len());
+            if let Some(&next @ Next::Write { runs, .. }) = offers[..parts].last() {
+                let extents = backlog.take(next).extents;
+                assert_eq!(extents.blocks(), parts as u64 * 64);
+                assert!(extents.len() as u64 <= runs);
+            }
         }
     }
 

@@ -113,6 +113,7 @@ impl Holder {
         progress: Progress,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
         let (state, (sender, receiver)) = (self.state.clone(), oneshot::channel());
+let (began, bytes, is_write, id) = (std::time::Instant::now(), request.bytes(), matches!(request, Request::Write { .. }), state.shared.session().volume().id); let receiver = receiver.inspect(move |_| if began.elapsed().as_millis() >= 8 { stonework_index::probe(id, format_args!("slow w={is_write} ms={} len={} off={}", began.elapsed().as_millis(), bytes.end - bytes.start, bytes.start % 4096)) }); //P
         let _busy = state.shared.watchdog.begin();
         state.begin(
             request,
@@ -402,6 +403,7 @@ impl State {
             .count(|counters| counters.merged_blocks += patches);
         let state = self.clone();
         let task = async move {
+let began = std::time::Instant::now(); //P
             let prepare = async |tenure: &Tenure| {
                 let (reader, progress) = (tenure.reader(), &responder.progress);
                 let edges = pieces.iter().filter_map(Piece::edge);
@@ -414,6 +416,7 @@ impl State {
             match state.serve(prepare).await {
                 Ok((new_blocks, refused)) => {
                     let ticket = state.ticket(bytes, is_trim, responder);
+if began.elapsed().as_millis() >= 5 { stonework_index::probe(state.shared.session().volume().id, format_args!("slowprep ms={} patches={patches}", began.elapsed().as_millis())) } //P
                     ticket.refuse(&refused, true);
                     let rest = (pieces.into_iter()).filter(|it| !refused.contains(&it.blocks()));
                     state.queue(rest.collect(), new_blocks, ticket);

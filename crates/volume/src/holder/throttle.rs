@@ -5,21 +5,30 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_map::BLOCK_BYTES;
 use stonework_task::Time;
+use stonework_wire::Priority;
 
 use crate::Counters;
 use crate::committing::commit::{MAX_RUNS, MAX_SEGMENTS};
 use crate::holder::backlog::{Backlog, Next};
 use crate::holder::budget::{Account, Holding};
 use crate::holder::shared::Shared;
+use crate::space::appetite::Recent;
 use crate::space::{Effort, Space};
-use crate::writing::gathering::Gathering;
+use crate::writing::gathering::{Gathering, pays};
 use crate::writing::writer::{Load, Writer};
 
 /// A volume keeps at most this many full buffers in memory, so that slow packs slow the guest.
 const MAX_BUFFERS: u64 = 4;
+
+/// About how long a pack takes that waits behind cleanings.
+const SLOW_PACK: Duration = Duration::from_millis(50);
+
+/// Data entries leave this fraction of the log to the notices of the writes that go round them.
+const NOTICES_FRACTION: u64 = 32;
 
 /// What the first change of the backlog waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +64,7 @@ pub struct Throttle {
     /// Whether only a commit can free the log or the memory that is short.
     needs_commit: bool,
     last_write: Time,
+    logged: Recent,
     gathering: Gathering,
 }
 
@@ -67,6 +77,7 @@ impl Throttle {
             counted_at: Time::ZERO,
             needs_commit: false,
             last_write: Time::ZERO,
+            logged: Recent::within(SLOW_PACK),
             gathering: Gathering::default(),
         }
     }
@@ -78,8 +89,8 @@ impl Throttle {
         self.account(writer);
 
         let (shortage, paced_until) = self.admit(&mut shared.backlog.borrow_mut(), writer, space);
+if shortage != self.shortage { let load = writer.load(); stonework_index::probe(shared.session().volume().id, format_args!("wait s={shortage:?} data={} notices={} packing={} unpacked={} act={}", writer.book().data_bytes() >> 10, writer.book().notice_bytes() >> 10, load.packing_blocks, load.unpacked_blocks, load.active.parts)); } //P
         self.count_wait(shortage);
-        space.quota.watch(&writer.load());
         space.keep_up_with(&writer.load());
         if space.take_exhaustion(&writer.load()) && shortage == Some(Shortage::Space) {
             shared.backlog.borrow_mut().refuse_all();
@@ -116,11 +127,7 @@ impl Throttle {
             }
 
             (self.gathering).note_load(now, backlog.patient_blocks(), load.gatherable_blocks);
-            let unpacked = writer.buffer().unpacked();
-            // Gathered writes never wait for room, since the log can take them a block at a time.
-            let fits = |&next: &Next| self.shortage_for(next, writer, space).is_none();
-            let peek = || backlog.peek(tuning.entry_blocks, unpacked, pack_blocks);
-            let Some(mut next) = backlog.gather().filter(fits).or_else(peek) else {
+            let Some(mut next) = self.choose(backlog, writer, space, pack_blocks) else {
                 return (None, None);
             };
             let is_small = !matches!(next, Next::Write { .. });
@@ -145,13 +152,41 @@ impl Throttle {
         }
     }
 
+    /// What should take the next number. Writes that find the log or the memory full go round them, as soon as
+    /// they fill a part together. They never wait for room for that part, since the log can take a block at a time.
+    fn choose(
+        &self,
+        backlog: &Backlog,
+        writer: &Writer,
+        space: &Space,
+        pack_blocks: u64,
+    ) -> Option<Next> {
+        let entry_blocks = self.shared.tuning().entry_blocks;
+static ENTRY: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::knob("ENTRY", 256)); let entry_blocks = entry_blocks.min(*ENTRY); //P
+        let next = backlog.peek(entry_blocks, writer.buffer().unpacked(), pack_blocks)?;
+        if !matches!(next, Next::Data { .. }) {
+            return Some(next);
+        }
+        let shortage = self.shortage_for(next, writer, space);
+        let is_full = matches!(shortage, Some(Shortage::Log | Shortage::Memory));
+        let offers = backlog.gather(is_full);
+        let mut offers = offers.into_iter().rev();
+        let offer = offers.find(|&it| self.shortage_for(it, writer, space).is_none());
+        let offer = offer.filter(|&it| shortage.is_some() || pays(it, space.part_blocks()));
+static MOST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::knob("MOST", 99)); let offer = offer.map(|it| match it { Next::Write { blocks, .. } if blocks > *MOST * 64 => backlog.gather(is_full).get(*MOST as usize - 1).copied().unwrap_or(it), _ => it }); //P
+        offer.or(Some(next))
+    }
+
     fn shortage_for(&self, next: Next, writer: &Writer, space: &Space) -> Option<Shortage> {
         let (present, book) = (writer.load(), writer.book());
         let load = present.with(next, space.part_blocks());
 
         // The notice of the next pack must always fit, since it is what frees the log.
         let log_bytes = book.data_bytes() + book.notice_bytes() + writer.charge(next);
-        if log_bytes + writer.pack_charge(load.unpacked_blocks) > writer.log().quota_bytes {
+        let is_further_data = matches!(next, Next::Data { .. }) && book.data_bytes() > 0;
+        let quota_bytes = writer.log().quota_bytes;
+        let kept_bytes = u64::from(is_further_data) * quota_bytes / NOTICES_FRACTION;
+        if log_bytes + writer.pack_charge(load.unpacked_blocks) + kept_bytes > quota_bytes {
             return Some(Shortage::Log);
         }
 
@@ -182,6 +217,9 @@ impl Throttle {
         if let Next::Data { blocks, .. } | Next::Write { blocks, .. } = next {
             space.note_write(blocks);
         }
+        if let Next::Data { blocks, .. } = next {
+            self.logged.note(self.shared.now(), blocks);
+        }
         let writes = batch.tickets.len() as u64;
         writer.begin(next, batch);
         self.last_write = self.shared.now();
@@ -202,12 +240,22 @@ impl Throttle {
     pub fn pack(&self, writer: &mut Writer) {
         let load = writer.load();
         if load.logged_blocks > 0 {
-            writer.pack();
+            writer.pack(self.priority_of_pack(writer));
             self.shared.count(|counters| {
                 counters.entries += 1;
                 counters.packs += 1;
                 counters.packed_blocks += load.unpacked_blocks;
             });
+        }
+    }
+
+    /// A guest that would fill its log before a pack in the background is stored is as good as waiting for it.
+    fn priority_of_pack(&self, writer: &Writer) -> Priority {
+        let burst_bytes = self.logged.blocks_at(self.shared.now()) as u64 * BLOCK_BYTES as u64;
+let burst_bytes = burst_bytes * stonework_index::knob("URGENT", 0); //P
+        match burst_bytes > writer.log().quota_bytes {
+            true => Priority::Guest,
+            false => Priority::Background,
         }
     }
 
@@ -219,8 +267,10 @@ impl Throttle {
             self.needs_commit |= extent_bytes > load.logged_blocks as usize * BLOCK_BYTES;
             self.pack(writer);
         }
-        if self.shortage == Some(Shortage::Space) {
-            space.note_starvation();
+        match self.shortage {
+            Some(Shortage::Space) => space.note_starvation(),
+            Some(Shortage::Pace) => space.note_wait(),
+            _ => {}
         }
         if load.packing_blocks > 0 {
             return;

@@ -14,7 +14,7 @@
 //! have counted on. A change that then finds none is refused, even an overwrite or a trim. The same holds for
 //! a clone, which begins with an index and no quota.
 
-mod appetite;
+pub mod appetite;
 pub mod charge;
 pub mod garbage;
 pub mod pace;
@@ -47,8 +47,8 @@ const MIN_GENTLE_LEVEL: f64 = 0.875;
 /// much of its share, which leaves time to finish before the guest must wait.
 const MAX_GENTLE_USE: f64 = 0.25;
 
-/// Pacing only ever delays a write. So it is for a guest that has been that fast for so many patiences, and
-/// would otherwise stand still before each commit lands.
+/// Pacing only ever delays a write. So it is for a guest that has waited in every cleaning for so many patiences,
+/// and would otherwise stand still before each commit lands.
 const OUTRUN_PATIENCES: u32 = 2;
 
 /// What a commit is to do about space.
@@ -115,8 +115,8 @@ struct Committing {
     ahead_parts: u64,
     /// The blocks that the guest may write during a cleaning.
     share_blocks: Option<u64>,
-    /// Whether a change has waited for space meanwhile.
-    has_starved: bool,
+    /// Whether a change has waited meanwhile, for space or for the pace.
+    has_waited: bool,
     pace: Option<Pace>,
     has_more: bool,
 }
@@ -146,7 +146,7 @@ pub struct Space {
     /// How long the last cleaning took for each part that it was allowed.
     time_per_part: Duration,
     appetite: Appetite,
-    /// Since when the guest has used much of its share in every cleaning.
+    /// Since when the guest has waited in every cleaning.
     fast_since: Option<Time>,
 }
 
@@ -297,10 +297,11 @@ impl Space {
         let taken = self.parts(self.quota.live_blocks(0)) + self.quota.parts_for_pins(0);
         let spare = (self.quota.parts())
             .saturating_sub(taken.saturating_add(self.quota.usage().index_parts));
-        let (appetite, most) = (self.appetite.blocks(), self.tuning.cleaning_blocks);
+        let most = self.tuning.cleaning_blocks;
         Shares::new(
             spare,
-            self.parts(appetite.min(most)),
+            self.parts(self.appetite.blocks().min(most)),
+            self.parts(self.appetite.surge_blocks().min(most)),
             self.cleaners_parts(),
             self.parts(most),
         )
@@ -397,15 +398,20 @@ impl Space {
         cleaning.map(|due| (due, Effort::Clean)).or(rest)
     }
 
+    /// A change waits for the cleaner.
+    pub fn note_wait(&mut self) {
+        if let Some(commit) = &mut self.committing {
+            commit.has_waited = true;
+        }
+    }
+
     /// A change waits for space. If cleaning has not helped, pins or padding hold the quota.
     ///
     /// Or else the reserves do. They allow for rewriting the whole index, whose size a lying holder can
     /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
     /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
     pub fn note_starvation(&mut self) {
-        if let Some(commit) = &mut self.committing {
-            commit.has_starved = true;
-        }
+        self.note_wait();
         if self.last.was_futile && self.quota.may_ask() {
             self.is_starving = true;
             let needed = self.quota.parts() + self.target_room();
@@ -442,6 +448,7 @@ impl Space {
             Effort::Shrink => self.plan_shrinking(load),
         };
 
+stonework_index::probe(self.segments.session().volume().id, format_args!("begin e={effort:?} q={} free={} room={} target={} act={} res={} want={} allow={} ahead={} gentle={} pace={} app={} log={} dem={:?}", self.quota.parts(), self.segments.free_parts(), self.room(load), self.target_room(), load.active.parts, self.reserved_parts(load), plan.cleaning.wanted_parts, plan.cleaning.allowed_parts, plan.cleaning.ahead_parts, plan.cleaning.is_gentle as u8, plan.pace.is_some() as u8, self.appetite.blocks() / 64, self.segments.session().volume().log.quota_bytes >> 10, self.segments.session().credentials().demands.loan)); //P
         let (cleaning, free_parts) = (plan.cleaning, self.segments.free_parts());
         let (taken, copied_parts) = match self.ahead_parts.take() {
             Some(ahead) => (self.held_parts() + load.active.parts, ahead),
@@ -462,7 +469,7 @@ impl Space {
             copied_parts,
             ahead_parts,
             share_blocks: plan.share_blocks,
-            has_starved: false,
+            has_waited: false,
             pace: plan.pace,
             has_more: false,
         });
@@ -511,10 +518,12 @@ impl Space {
         };
 
         // The blocks that are not yet packed take their room twice.
+let cleaning = Cleaning { is_gentle: cleaning.is_gentle && stonework_index::knob("GENTLE", 1) == 1, ..cleaning }; //P
         let share = shared.saturating_sub(first + second) * self.part_blocks;
         let blocks = share - self.pack_blocks().min(share / 2);
         let (now, expected) = (self.time(), self.time_per_part.mul_f64(first as f64));
         let has_outrun = |since| now >= since + OUTRUN_PATIENCES * self.tuning.patience;
+let has_outrun = |since| has_outrun(since) && stonework_index::knob("PACE", 1) == 1; //P
         Plan {
             cleaning,
             share_blocks: Some(blocks.min(shares.guests * self.part_blocks)),
@@ -621,18 +630,17 @@ impl Space {
         }
     }
 
-    /// Hurries the cleaning in flight, if its guest writes too fast for a gentle one.
-    pub fn keep_up_with(&self, load: &Load) {
-        if self.is_guest_fast(load) == Some(true) {
+    /// Asks for a loan if the guest bursts, and hurries the cleaning in flight if it is too gentle for the guest.
+    pub fn keep_up_with(&mut self, load: &Load) {
+        let lasting_parts = self.room(load).saturating_sub(self.cleaners_parts());
+        self.quota.watch(load, lasting_parts);
+        if let Some(commit) = &self.committing
+            && let Some(blocks) = commit.share_blocks
+            && (commit.has_waited
+                || load.active.written_blocks as f64 > MAX_GENTLE_USE * blocks as f64)
+        {
             self.index.hurry();
         }
-    }
-
-    /// It is `None` unless a cleaning is in flight.
-    fn is_guest_fast(&self, load: &Load) -> Option<bool> {
-        let commit = self.committing.as_ref()?;
-        let gentle_blocks = MAX_GENTLE_USE * commit.share_blocks? as f64;
-        Some(commit.has_starved || load.active.written_blocks as f64 > gentle_blocks)
     }
 
     /// When the guest may write more, given what it has written during the commit in flight.
@@ -668,10 +676,10 @@ impl Space {
 
     /// The commit in flight has landed, and this is its usage.
     pub fn end_commit(&mut self, load: &Load, usage: Usage) {
-        if let Some(is_fast) = self.is_guest_fast(load) {
-            self.fast_since = is_fast.then(|| self.fast_since.unwrap_or(self.time()));
-        }
         let commit = self.committing.take().expect("a commit is in flight");
+        if commit.share_blocks.is_some() {
+            self.fast_since = (commit.has_waited).then(|| self.fast_since.unwrap_or(self.time()));
+        }
         if matches!(commit.effort, Effort::Copy(_))
             && usage.is_renewal_due
             && usage.unpinned_blocks <= self.quota.usage().unpinned_blocks
@@ -680,6 +688,7 @@ impl Space {
         }
         (self.quota).end_commit(load, usage, commit.effort, commit.has_more);
 
+stonework_index::probe(self.segments.session().volume().id, format_args!("end q={} free={} room={} act={}", self.quota.parts(), self.segments.free_parts(), self.room(load), load.active.parts)); //P
         let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts
             || self.ahead_parts.is_some();
         self.last = LastCommit {

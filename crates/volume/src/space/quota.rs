@@ -115,6 +115,8 @@ pub struct Quota {
     /// The levels of the recalls for which the manager has declined parts, and for which cleaning was in vain.
     declined: Option<u64>,
     futile: Option<u64>,
+    /// Whether a commit has begun since the whole loan was recalled.
+    has_answered: bool,
 }
 
 impl Quota {
@@ -146,6 +148,7 @@ impl Quota {
             returned_at: 0,
             declined: None,
             futile: None,
+            has_answered: false,
         }
     }
 
@@ -306,6 +309,7 @@ impl Quota {
     /// A manager has answered this petition.
     pub fn note_answer(&mut self, asking: Asking) -> Answer {
         // The manager may have counted parts that the holder has meanwhile returned.
+stonework_index::probe(self.segments.session().volume().id, format_args!("answer need={} wish={} from={} to={}", asking.needed, asking.wished, asking.quota, self.parts())); //P
         let has_fallen = self.is_returning || self.returned_at > asking.sent_at;
         if self.parts() > asking.quota {
             self.ask_after = self.time();
@@ -322,6 +326,7 @@ impl Quota {
     /// A commit is about to take its number.
     pub fn begin_commit(&mut self, effort: Effort) {
         self.began_commit_at = self.moment();
+        self.has_answered = self.demand() == Some(0);
         self.frozen_written_blocks = std::mem::take(&mut self.written_blocks);
         self.frozen_blocks = std::mem::take(&mut self.new_blocks) + effort.copied_blocks();
     }
@@ -359,10 +364,11 @@ impl Quota {
         }
     }
 
-    /// How far the quota is above what the manager recalls it to. A holder that has just needed more owes nothing.
+    /// How far the quota is above what the manager recalls it to. A holder that has just needed more owes nothing,
+    /// unless somebody waits.
     fn owed_parts(&self) -> u64 {
         let is_needy = (self.needed_at).is_some_and(|at| self.time() < at + self.tuning.patience);
-        (self.demand().filter(|_| !is_needy)).map_or(0, |level| {
+        (self.demand().filter(|&level| level == 0 || !is_needy)).map_or(0, |level| {
             self.parts().saturating_sub(level.max(self.quota_with(0)))
         })
     }
@@ -382,9 +388,11 @@ impl Quota {
             .min(self.parts().saturating_sub(settled_parts))
     }
 
-    /// Whether a commit is due only to return parts.
+    /// Whether a commit is due only to return parts. If somebody waits, one is due even with none: the manager
+    /// may take uncommitted data for a loan, and only a commit tells it better.
     pub fn should_return(&self, room: Room) -> bool {
-        self.declined != self.demand() && self.returnable_parts(room) > 0
+        self.demand() == Some(0) && !self.has_answered
+            || self.declined != self.demand() && self.returnable_parts(room) > 0
     }
 
     /// The owed parts that only cleaning can free. If somebody waits for them, the manager demands that by itself.
@@ -432,24 +440,27 @@ impl Quota {
     }
 
     /// Follows the guest's rate, and asks for a loan before a burst has used the free room up.
-    pub fn watch(&mut self, load: &Load) {
+    pub fn watch(&mut self, load: &Load, room_parts: u64) {
         let written_blocks = load.active.written_blocks;
         let blocks = written_blocks
             .saturating_sub(std::mem::replace(&mut self.written_blocks, written_blocks));
         self.rate.note(blocks, self.time());
+        self.has_answered &= self.demand() == Some(0);
 
         let is_offered = self.segments.session().credentials().demands.loan == LoanDemand::Offer;
-        let wished_parts = self.burst_parts().or(is_offered.then(|| self.parts() + 1));
+        let wished_parts = self
+            .burst_parts(room_parts)
+            .or(is_offered.then(|| self.parts() + 1));
         if let Some(parts) = wished_parts.filter(|_| self.may_ask() && !mutant!(asks_for_no_loan)) {
             self.want(0, parts);
         }
     }
 
     /// The quota that outlasts a second of the guest's burst, if that is more than it has. Any cleaner keeps up with
-    /// two packs in a second, and none can use more than twice the charge.
-    fn burst_parts(&self) -> Option<u64> {
-        let blocks = (self.rate.burst_blocks()).filter(|&it| it > 2 * self.tuning.pack_blocks)?;
-        let lacking_parts = (blocks / self.part_blocks).checked_sub(self.segments.free_parts())?;
+    /// a pack in a second, and none can use more than twice the charge.
+    fn burst_parts(&self, room_parts: u64) -> Option<u64> {
+        let blocks = (self.rate.burst_blocks()).filter(|&it| it > self.tuning.pack_blocks)?;
+        let lacking_parts = (blocks / self.part_blocks).checked_sub(room_parts)?;
         let most_parts = 2 * self.quota_for(self.usage.unpinned_blocks)
             + self.segments.session().volume().pinned_parts();
         let parts = (self.parts() + lacking_parts).min(most_parts);

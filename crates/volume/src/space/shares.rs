@@ -22,12 +22,13 @@ pub struct Division {
 }
 
 impl Shares {
-    /// `spare` is the quota beyond the data, and `appetite` what the guest writes in a burst. The cleaner
-    /// gets from `least` to `most`.
+    /// `spare` is the quota beyond the data, and `appetite` and `surge` are the guest's
+    /// [`Appetite`](super::appetite::Appetite). The cleaner gets from `least` to `most`.
     ///
     /// Free room cannot hold garbage, so large cleanings copy more for what they gain, and small ones commit
     /// more often. The square root balances the two. A large volume's commits also rewrite many pages.
-    pub fn new(spare: u64, appetite: u64, least: u64, most: u64) -> Self {
+    pub fn new(spare: u64, appetite: u64, surge: u64, least: u64, most: u64) -> Self {
+static SURGE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::knob("SURGE", 0)); let surge = surge * *SURGE; //P
         let thrifty = (COMMIT_COST_PARTS * spare).isqrt().max(spare / 32);
         let cleaners = thrifty
             .max(appetite.min(spare / 8))
@@ -35,7 +36,9 @@ impl Shares {
             .max(least + 2);
         Self {
             cleaners,
-            guests: (cleaners / 2).max(appetite.min(spare / 8)),
+            guests: (cleaners / 2)
+                .max(appetite.min(spare / 8))
+                .max(surge.min(spare / 3)),
             least,
         }
     }

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use stonework_task::Time;
 
+use crate::holder::backlog::Next;
+
 /// A smaller write never waits, and takes those before it along. Such writes are often a file system's commit.
 pub const MIN_WRITE_BLOCKS: u64 = 4;
 
@@ -25,6 +27,14 @@ const DEPTH_MEMORY: Duration = Duration::from_millis(20);
 /// How long a guest may take to follow its last reply with a new write, and the longest wait in any case.
 const TURNAROUND: Duration = Duration::from_micros(500);
 const MAX_WAIT: Duration = Duration::from_millis(20);
+
+/// Whether writes that are at hand together should skip a log that has room for them. A part takes three times as
+/// long as an entry. If one part is all that the guest's small writes fill, its whole queue would wait for that.
+pub fn pays(gathered: Next, part_blocks: u64) -> bool {
+static OLD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| stonework_index::knob("EAGER", 0)); if *OLD == 1 { return true; } //P
+    matches!(gathered, Next::Write { blocks, runs }
+        if blocks >= runs * MIN_WRITE_BLOCKS || blocks >= 2 * part_blocks)
+}
 
 /// One generation's view of how its guest writes.
 #[derive(Default)]

@@ -277,7 +277,7 @@ impl Writer {
     }
 
     /// Begins a pack, for which room has been kept in the log and in the quota.
-    pub fn pack(&mut self) {
+    pub fn pack(&mut self, priority: Priority) {
         let extents = self.buffer.take_unpacked();
         let packing = (
             mem::take(&mut self.load.logged_blocks),
@@ -287,7 +287,7 @@ impl Writer {
         self.load.packing_parts += packing.1;
         self.load.unpacked_blocks = 0;
 
-        let (number, change) = self.store(Kind::Pack, extents, Priority::Background);
+        let (number, change) = self.store(Kind::Pack, extents, priority);
         self.changes.insert(number, Change { packing, ..change });
     }
 
@@ -313,6 +313,7 @@ impl Writer {
 
         let charge = self.charge_for(layout.runs(), layout.segments(), 0);
         let (number, history) = self.book.begin(kind, charge);
+stonework_index::probe(self.segments.session().volume().id, format_args!("put n={number} kind={kind:?} runs={}", layout.runs())); //P
         let generation = self.generation;
         let stored = layout.store(&self.segments, Mark { generation, number }, priority);
         let step = Some(self.await_step(number, stored.map(Event::Stored)));
@@ -352,6 +353,7 @@ impl Writer {
             drop_through: self.book.drop_through(),
         };
         let appended = append(self.segments.session(), &self.appender, entry);
+let (began, id) = (std::time::Instant::now(), self.segments.session().volume().id); let appended = appended.inspect(move |_| if began.elapsed().as_millis() >= 5 { stonework_index::probe(id, format_args!("slowappend ms={}", began.elapsed().as_millis())) }); //P
         let step = self.await_step(number, appended.map(|()| Event::Appended));
         self.changes.get_mut(&number).expect("it has begun").step = Some(step);
     }
@@ -374,6 +376,7 @@ impl Writer {
         while let Poll::Ready(Some(event)) = self.steps.poll_next_unpin(task) {
             match event {
                 Ok((number, Event::Stored(segments))) => {
+stonework_index::probe(self.segments.session().volume().id, format_args!("stored n={number}")); //P
                     let change = self.changes.get_mut(&number).expect("it is not aborted");
                     change.body = Some(match change.kind {
                         Kind::Pack => Body::Pack(segments),
@@ -413,6 +416,7 @@ impl Writer {
     fn finish(&mut self, number: u64) {
         let change = self.changes.remove(&number).expect("it has begun");
         self.book.acknowledge(number);
+if matches!(change.kind, Kind::Pack | Kind::Write) { stonework_index::probe(self.segments.session().volume().id, format_args!("done n={number}")); } //P
         self.load.small_entries -= usize::from(matches!(change.kind, Kind::Data | Kind::Trim));
         self.load.gatherable_blocks -= change.gatherable_blocks;
         self.load.packing_blocks -= change.packing.0;

@@ -118,6 +118,7 @@ impl Connection {
                 return;
             }
 
+if monotonic_ns() - call.due_ns > 15_000_000 && std::env::var("SLOWS").is_ok() { eprintln!("SLOW {} {} {:?} {}", call.due_ns / 1000, (monotonic_ns() - call.due_ns) / 1000, request, self.uri.export()); } //P
             stats.add(request, monotonic_ns() - call.due_ns);
             let checked = match (request.command, reply) {
                 (_, Err(error)) => Err(anyhow!("{request:?} failed with error {error}")),

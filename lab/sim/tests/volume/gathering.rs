@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stonework_lab_sim::Site;
+use stonework_lab_sim::{Action, Setup, Site};
 
-use crate::guest::{BLOCK, Guest, Pending};
+use crate::guest::{BLOCK, Guest, MOMENT, Pending};
 use crate::requests::full_size;
 
 const WRITE_BLOCKS: u64 = 8;
@@ -74,4 +74,44 @@ fn a_write_does_not_wait_for_segments_that_are_stuck() {
         .for_each(|it| _ = guest.finish(it).unwrap());
 
     assert!(stuck.iter().all(|it| it.outcome().is_none()));
+}
+
+#[test]
+fn small_writes_that_fill_just_one_part_are_logged() {
+    let mut guest = Guest::new(full_size(64 << 20));
+    let writes = (0..64).map(|it| guest.new_write(2 * it * BLOCK..(2 * it + 1) * BLOCK));
+    let writes = writes.collect();
+    for write in guest.begin_all(writes) {
+        guest.finish(write).unwrap();
+    }
+    assert_eq!(guest.counters().direct_blocks, 0);
+}
+
+#[test]
+fn writes_go_round_a_full_log_though_they_overlap_and_cut_blocks() {
+    let mut guest = Guest::new(Setup {
+        log_quota_bytes: 512 << 10,
+        ..full_size(64 << 20)
+    });
+    guest.world.hold(Site::Put, Vec::new());
+    let mut pending = Vec::new();
+    while guest.counters().log_waits == 0 {
+        pending.push(begin(&mut guest, pending.len() as u64));
+        guest.world.run_for(MOMENT);
+    }
+
+    let start = 1000 * BLOCK + 512;
+    for (from, to) in [(0, 10), (5, 20), (8, 9), (30, 130), (0, 3)] {
+        pending.push(guest.begin_write(start + from * BLOCK..start + to * BLOCK));
+        guest.world.run_for(MOMENT);
+    }
+    assert!(guest.counters().direct_blocks >= 64);
+
+    guest.step(Action::Go);
+    for write in pending {
+        guest.finish(write).unwrap();
+    }
+    guest.check_all();
+    guest.crash();
+    guest.check_all();
 }

@@ -298,6 +298,7 @@ impl Trial<'_> {
 
     fn timed_step(&mut self, name: &str, load: Load) -> Result<()> {
         self.warm_up(load)?;
+mark(name); //P
         self.step(name, load, Until::Elapsed(self.arguments.duration))
             .map(drop)
     }
@@ -461,6 +462,7 @@ impl Trial<'_> {
         let duration = loads::time_for_reads(self.arguments.samples, pattern, rate);
         let until = Until::Elapsed(duration.max(self.arguments.duration));
         self.warm_up(load)?;
+mark(name); //P
         self.generator.reseed(self.arguments.seed.into());
 
         match self.stonework {
@@ -541,3 +543,4 @@ impl Trial<'_> {
         self.await_health(stonework)
     }
 }
+fn mark(name: &str) { use std::io::Write; if let Ok(path) = std::env::var("PROBE") { let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64(); _ = std::fs::OpenOptions::new().create(true).append(true).open(path).unwrap().write_all(format!("{now:.4} - row n={name}\n").as_bytes()); } } //P
