@@ -248,13 +248,27 @@ impl Forger {
 
         let mut record = self.encrypt(&text);
         if script.below(8) == 0 {
-            // A false length shows at a moment that depends on the buffers' sizes, so that stays true.
-            let length = [record[3], record[4]];
-            script.patch(&mut record);
-            record[3..5].copy_from_slice(&length);
-            is_odd = true;
+            is_odd |= damage(script, &mut record);
         }
         server.has_met_odd_input |= is_odd;
         server.wire.extend(record);
     }
+}
+
+/// Alters a record on its way, and tells whether it has changed.
+///
+/// Each play has keys of its own, so a byte of ciphertext that is set to some value may have had that value in one
+/// play and not in the other. Therefore the script patches a stand-in, and the same bits are flipped in the record.
+fn damage(script: &mut Script, record: &mut [u8]) -> bool {
+    let mut stand_in = vec![0x5a; record.len()];
+    stand_in[..5].copy_from_slice(&record[..5]);
+    let mut patched = stand_in.clone();
+    script.patch(&mut patched);
+    // A false length shows at a moment that depends on the buffers' sizes, so that stays true.
+    patched[3..5].copy_from_slice(&stand_in[3..5]);
+
+    for (byte, (old, new)) in record.iter_mut().zip(stand_in.iter().zip(&patched)) {
+        *byte ^= old ^ new;
+    }
+    patched != stand_in
 }
