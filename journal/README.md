@@ -543,4 +543,5 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3702](3702-back-ups-are-chains-of-sealed-differences.md) | Back-ups are chains of sealed differences |
 | [3703](3703-the-benchmark-after-the-pace-and-the-one-sync.md) | The benchmark after the pace and the one sync |
 | [3740](3740-puts-the-trash-sets-and-back-ups-on-real-processes.md) | Puts, the trash, sets and back-ups on real processes |
+| [3760](3760-a-twin-that-is-paused-before-its-claim.md) | A twin that is paused before its claim is the later process |
 | [3780](3780-the-fuzz-test-of-tls-failed-by-chance.md) | The fuzz test of TLS failed by chance |

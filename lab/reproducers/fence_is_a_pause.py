@@ -56,7 +56,7 @@ with Cluster(gateways=3, tcp=True) as c:
     elif mode == "twin":
         twins_uri = c.start_twin(uri)
         assert Nbd(twins_uri).write(0, b"N" * 4096) == 0
-        have_steward_fence(c, "g1", c.restart_without_quorum("g1"))
+        have_steward_fence(c, "g1", c.restart_without_quorum("g1", twins_uri))
     if mode == "unheard":
         c.kill("manager")
     if mode == "overlap":

@@ -13,7 +13,6 @@ NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
 # Whether the last TLS record is as long as a claim, and as a request to open.
 is_petition = lambda data: data[-80:-75] == b"\x17\x03\x03\x00\x4b"
 spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
-petitions = []
 armed, caught, release, down = threading.Event(), threading.Event(), threading.Event(), threading.Event()
 
 
@@ -47,8 +46,6 @@ def relay(gateway, port):
                     muted.set()
                     down.set()
             manager.sendall(data)
-            if is_petition(data):
-                petitions.append(data)
     except OSError:
         pass
     time.sleep(1)
@@ -91,10 +88,8 @@ with Cluster(gateways=2) as c:
         release.set()
         say("the first request arrives")
     else:
-        petitions.clear()
-        servers = c.restart_without_quorum("g0")
         # The claim opens the volume.
-        c.wait(lambda: petitions)
+        servers = c.restart_without_quorum("g0", uri)
         c.pause("g0")
         c.resume(*servers)
         Nbd(c.attach(NAME, 1, "--mode", "read-only"), timeout=90).read(0, 4096)

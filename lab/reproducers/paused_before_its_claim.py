@@ -1,7 +1,7 @@
 """A gateway that has just started is paused before it learns that its claim of the attachment has been taken.
 
 Its guest turns to a second process with the same key, and overwrites what it had sent to the first. When the first goes
-on, it claims again. One of the two must then serve the volume, and the guest's old write must not land.
+on, it claims again. Just one of the two must then serve the volume, and the guest's old write must not land.
 """
 
 import time
@@ -37,5 +37,6 @@ with Cluster(gateways=2, tcp=True) as cluster:
     cluster.resume("g0")
     if not (served := [each for each in (uri, twins_uri) if read(each)]):
         verdict(True, "the two processes have stopped each other")
+    assert len(served) == 1, "both processes serve the volume"
     cluster.wait(lambda: not cluster.metric(0, "requests_in_progress"))
     verdict(read(served[0]) != NEW, "an old write has replaced the second process's")

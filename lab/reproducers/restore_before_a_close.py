@@ -15,7 +15,7 @@ with Cluster() as c:
     uri = c.attach("v", 0, "--wait", 60)
     Nbd(uri).write(0, b"A" * 4096)
 
-    c.restart_without_quorum("g0")
+    c.restart_without_quorum("g0", uri)
     c.pause("g0")
 
     for name in ["manager", *SERVERS]:
