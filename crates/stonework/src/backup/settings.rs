@@ -4,8 +4,9 @@ use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 use stonework_backup::{Bucket, Repository, Retention, S3Settings, Secret};
 use stonework_control::{beside, name, read_toml, units};
 
@@ -37,11 +38,20 @@ pub struct Settings {
 pub struct Rule {
     /// A name, or the start of names and a `*`.
     volumes: String,
-    #[serde(default, deserialize_with = "units::seconds")]
+    #[serde(default, deserialize_with = "time_with_unit")]
     pub every: Option<u64>,
     keep_last: Option<usize>,
-    #[serde(default, deserialize_with = "units::seconds")]
+    #[serde(default, deserialize_with = "time_with_unit")]
     keep_within: Option<u64>,
+}
+
+/// Elsewhere a bare number is seconds. But whoever writes `keep_within = 7` means days, and would lose a week's
+/// back-ups to the next pruning.
+fn time_with_unit<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    let value = toml::Value::deserialize(from)?;
+    let text = (value.as_str().filter(|it| it.contains(char::is_alphabetic)))
+        .ok_or_else(|| D::Error::custom(r#"this time needs a unit, as in "12h" or "7d""#))?;
+    (units::parse_seconds(text).map(Some)).map_err(D::Error::custom)
 }
 
 fn default_region() -> String {
@@ -55,6 +65,11 @@ fn default_parallel() -> NonZeroUsize {
 impl Settings {
     /// Reads and checks the file, and resolves its paths against it.
     pub fn load(path: &Path) -> Result<Self> {
+        ensure!(
+            !matches!(path.try_exists(), Ok(false)),
+            "there is no file {}\nhint: write it as docs/BACKUPS.md shows, or name another with --backup-config",
+            path.display()
+        );
         let mut settings: Self = read_toml(path)?;
         settings.secret_file = beside(path, &settings.secret_file);
         settings.ca_file = settings.ca_file.map(|it| beside(path, &it));
@@ -86,7 +101,19 @@ impl Settings {
             self.parallel.get() <= MAX_PARALLEL,
             "`parallel` is at most {MAX_PARALLEL}"
         );
-        self.schedule.iter().try_for_each(Rule::check)
+        for (index, rule) in self.schedule.iter().enumerate() {
+            rule.check()?;
+            // Its volumes would be pruned by the earlier rule, which may keep far less.
+            if let Some(earlier) = self.schedule[..index].iter().find(|it| it.covers(rule)) {
+                bail!(
+                    "the rule for {:?} never applies, since the one for {:?} comes first\n\
+                     hint: put the narrower rule first, and give each volume only one",
+                    rule.volumes,
+                    earlier.volumes
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The bucket's name, and the prefix.
@@ -104,12 +131,17 @@ impl Settings {
     /// Reads the secret, and sends nothing.
     pub fn bucket(&self) -> Result<Bucket> {
         let path = self.secret_file.display();
-        let text = fs::read_to_string(&self.secret_file).with_context(|| {
+        let bytes = fs::read(&self.secret_file).with_context(|| {
             format!(
                 "cannot read the secret {path}\nhint: for a new bucket, run `stonework backup init`"
             )
         })?;
-        let secret = (text.parse()).map_err(|why| anyhow!("{path} holds no secret: {why}"))?;
+        let secret = String::from_utf8_lossy(&bytes).parse().map_err(|why| {
+            anyhow!(
+                "{path} holds no secret: {why}\n\
+                 hint: compare it with your copy, and save the digits alone, as UTF-8, with no quotes or comments"
+            )
+        })?;
         self.bucket_with(secret)
     }
 
@@ -135,10 +167,7 @@ impl Settings {
 
     /// The first rule that matches.
     pub fn rule_for(&self, volume: &str) -> Option<&Rule> {
-        (self.schedule.iter()).find(|rule| match rule.volumes.strip_suffix('*') {
-            Some(start) => volume.starts_with(start),
-            None => volume == rule.volumes,
-        })
+        self.schedule.iter().find(|rule| rule.matches(volume))
     }
 
     /// Unless a rule says what to keep, everything is kept.
@@ -155,6 +184,18 @@ impl Settings {
 }
 
 impl Rule {
+    fn matches(&self, volume: &str) -> bool {
+        match self.volumes.strip_suffix('*') {
+            Some(start) => volume.starts_with(start),
+            None => volume == self.volumes,
+        }
+    }
+
+    /// Whether this matches every volume that `other` does. No name has a `*`, so a pattern can stand in for its names.
+    fn covers(&self, other: &Self) -> bool {
+        self.matches(&other.volumes)
+    }
+
     fn check(&self) -> Result<()> {
         let volumes = &self.volumes;
         let example = (volumes.strip_suffix('*')).map_or(volumes.clone(), |it| format!("{it}x"));
@@ -165,6 +206,12 @@ impl Rule {
         ensure!(
             self.every != Some(0),
             "`every` is 0 for {volumes}\nhint: leave it out for volumes that have no schedule"
+        );
+        // To many programs, 0 means no limit. Here it would prune all but the newest chain.
+        ensure!(
+            self.keep_last != Some(0) && self.keep_within != Some(0),
+            "`keep_last` or `keep_within` is 0 for {volumes}\n\
+             hint: leave both out to keep everything, or write `keep_last = 1` to keep only the newest"
         );
         Ok(())
     }
@@ -209,12 +256,33 @@ mod tests {
                 "no volume can match",
             ),
             (
-                format!("{BUCKET}schedule = [{{ volumes = '*', every = 0 }}]"),
+                format!("{BUCKET}schedule = [{{ volumes = '*', every = '0s' }}]"),
                 "is 0",
             ),
         ] {
             let error = parse(&text).err().unwrap().to_string();
             assert!(error.contains(words), "{error}");
         }
+    }
+
+    #[test]
+    fn a_slip_that_would_prune_too_much_is_refused() {
+        for (rules, words) in [
+            ("{ volumes = '*', keep_within = 7 }", "needs a unit"),
+            ("{ volumes = '*', keep_within = '7' }", "needs a unit"),
+            ("{ volumes = '*', every = 1 }", "needs a unit"),
+            ("{ volumes = '*', keep_last = 0 }", "is 0"),
+            ("{ volumes = '*', keep_within = '0d' }", "is 0"),
+            ("{ volumes = '*' }, { volumes = 'acme:*' }", "never applies"),
+            ("{ volumes = 'db*' }, { volumes = 'db1' }", "never applies"),
+            ("{ volumes = 'db1' }, { volumes = 'db1' }", "never applies"),
+        ] {
+            let parsed = parse(&format!("{BUCKET}schedule = [{rules}]"));
+            let error = parsed.err().unwrap().to_string();
+            assert!(error.contains(words), "{error}");
+        }
+
+        let narrowest_first = "{ volumes = 'db' }, { volumes = 'db*' }, { volumes = '*' }";
+        parse(&format!("{BUCKET}schedule = [{narrowest_first}]")).unwrap();
     }
 }

@@ -30,8 +30,7 @@ const MAX_WAIT_FOR_KILLED_COPY: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
-const STANDSTILL: &str =
-    "the copy waits for its file or pipe, or for the volume's servers; see `stonework status`";
+const STANDSTILL: &str = "the copy waits for its file, pipe or bucket, or for the volume's servers; see `stonework status`";
 
 /// How far a copy has come.
 #[derive(Clone, Copy, Debug, Serialize)]

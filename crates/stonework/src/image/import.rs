@@ -131,7 +131,7 @@ impl Import {
             Ok(_) => {
                 let message = format!("a volume named {name} already exists");
                 bail!(Refusal::new(RefusalKind::Exists, message).hint(
-                    "choose another name; an import can also write into it, without --create"
+                    "choose another name, as with a restore's --as; an import can also write into it, without --create"
                 ))
             }
         }
