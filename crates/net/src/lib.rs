@@ -21,6 +21,8 @@ mod blocking;
 mod deframer;
 mod dial;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 #[cfg(test)]
 mod half_handshakes;
 mod handshake;

@@ -4,6 +4,7 @@
 //! fixed number of mutated seeds, and on every input that once found a bug. A target fails by panicking.
 
 mod backup;
+mod forger;
 mod frames;
 mod live;
 mod manager;
@@ -11,6 +12,7 @@ mod messages;
 mod nbd;
 mod probe;
 mod rbd_diff;
+mod records;
 mod script;
 mod seals;
 mod stored;
@@ -20,7 +22,7 @@ mod tls;
 pub use target::Target;
 
 /// Every target.
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     messages::WIRE,
     messages::CONTROL,
     seals::SEALS,
@@ -28,6 +30,11 @@ pub const TARGETS: [Target; 15] = [
     stored::CATALOG,
     stored::INDEX,
     stored::JOURNAL,
+    Target {
+        name: "records",
+        run: records::run,
+        seeds: records::seeds,
+    },
     Target {
         name: "frames",
         run: frames::run,

@@ -8,18 +8,16 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::sync::{Arc, LazyLock};
 
-use rustls::crypto::cipher::{MessageEncrypter, OutboundPlainMessage};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::PrivateKeyDer;
-use rustls::{ClientConfig, ClientConnection, ConnectionTrafficSecrets, ProtocolVersion};
-use rustls::{RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig};
 use stonework_gateway::Tls;
 
+use crate::forger::{Forger, MAX_CONTENT_BYTES, content, damage};
 use crate::script::Script;
 
 /// rustls bounds the records in a row that carry no data, at twice this.
 const MAX_STEPS: usize = 16;
-const MAX_CONTENT_BYTES: usize = 16 << 10;
 
 /// One pair for each cipher.
 static CONFIGS: LazyLock<Vec<(Arc<ClientConfig>, ServerConfig)>> = LazyLock::new(|| {
@@ -155,7 +153,7 @@ fn play(input: &[u8], may_move: bool) -> Server {
 
     let mut forger = Forger::new(client);
     for _ in 0..script.below(MAX_STEPS) {
-        forger.send(script, &mut server);
+        send_forged(&mut forger, script, &mut server);
         server.receive([usize::MAX, script.below(40)][script.below(2)]);
         if script.below(4) == 0 {
             server.move_on();
@@ -186,89 +184,26 @@ fn converse(script: &mut Script, client: &mut ClientConnection, server: &mut Ser
     assert!(server.received == asked && replies == answered && server.ending.is_none());
 }
 
-fn content(script: &mut Script, limit: usize) -> Vec<u8> {
-    let first = script.byte();
-    let bytes = (0..script.below(limit)).map(|it| first.wrapping_add(it as u8));
-    bytes.collect()
-}
-
-/// A client that has taken its keys from rustls.
-struct Forger {
-    encrypter: Box<dyn MessageEncrypter>,
-    sequence: u64,
-}
-
-impl Forger {
-    fn new(client: ClientConnection) -> Self {
-        use ConnectionTrafficSecrets::{Aes128Gcm, Aes256Gcm, Chacha20Poly1305};
-        let suite = client.negotiated_cipher_suite().unwrap().tls13().unwrap();
-        let (sequence, secrets) = client.dangerous_extract_secrets().unwrap().tx;
-        let (Aes128Gcm { key, iv } | Aes256Gcm { key, iv } | Chacha20Poly1305 { key, iv }) =
-            secrets
-        else {
-            panic!("a new cipher");
-        };
-        let mut forger = Self {
-            encrypter: suite.aead_alg.encrypter(key, iv),
-            sequence: 0,
-        };
-        // An encrypter must see every number from zero on.
-        (0..sequence).for_each(|_| drop(forger.encrypt(&[0])));
-        forger
+fn send_forged(forger: &mut Forger, script: &mut Script, server: &mut Server) {
+    let (mut text, kind, mut is_odd) = match script.below(16) {
+        0 => (vec![1, 0], 21, false),
+        1 => (vec![script.byte() % 4, script.byte()], 21, true),
+        2 => (vec![24, 0, 0, 1, script.byte() % 3], 22, true),
+        3 => (content(script, 6), script.byte() % 25, true),
+        4 => (vec![7; MAX_CONTENT_BYTES + script.below(300)], 23, true),
+        5 => (vec![7; MAX_CONTENT_BYTES], 23, false),
+        _ => (content(script, 200), 23, false),
+    };
+    text.push(kind);
+    if script.below(4) == 0 {
+        text.resize(text.len() + script.below(256), 0);
+        is_odd |= text.len() > MAX_CONTENT_BYTES + 1;
     }
 
-    /// rustls puts a record's type last, so it is given the text's last byte for that.
-    fn encrypt(&mut self, text: &[u8]) -> Vec<u8> {
-        let (&last, rest) = text.split_last().unwrap();
-        let message = OutboundPlainMessage {
-            typ: last.into(),
-            version: ProtocolVersion::TLSv1_2,
-            payload: rest.into(),
-        };
-        self.sequence += 1;
-        let encrypted = self.encrypter.encrypt(message, self.sequence - 1);
-        encrypted.unwrap().encode()
+    let mut record = forger.encrypt(&text);
+    if script.below(8) == 0 {
+        is_odd |= damage(script, &mut record);
     }
-
-    fn send(&mut self, script: &mut Script, server: &mut Server) {
-        let (mut text, kind, mut is_odd) = match script.below(16) {
-            0 => (vec![1, 0], 21, false),
-            1 => (vec![script.byte() % 4, script.byte()], 21, true),
-            2 => (vec![24, 0, 0, 1, script.byte() % 3], 22, true),
-            3 => (content(script, 6), script.byte() % 25, true),
-            4 => (vec![7; MAX_CONTENT_BYTES + script.below(300)], 23, true),
-            5 => (vec![7; MAX_CONTENT_BYTES], 23, false),
-            _ => (content(script, 200), 23, false),
-        };
-        text.push(kind);
-        if script.below(4) == 0 {
-            text.resize(text.len() + script.below(256), 0);
-            is_odd |= text.len() > MAX_CONTENT_BYTES + 1;
-        }
-
-        let mut record = self.encrypt(&text);
-        if script.below(8) == 0 {
-            is_odd |= damage(script, &mut record);
-        }
-        server.has_met_odd_input |= is_odd;
-        server.wire.extend(record);
-    }
-}
-
-/// Alters a record on its way, and tells whether it has changed.
-///
-/// Each play has keys of its own, so a byte of ciphertext that is set to some value may have had that value in one
-/// play and not in the other. Therefore the script patches a stand-in, and the same bits are flipped in the record.
-fn damage(script: &mut Script, record: &mut [u8]) -> bool {
-    let mut stand_in = vec![0x5a; record.len()];
-    stand_in[..5].copy_from_slice(&record[..5]);
-    let mut patched = stand_in.clone();
-    script.patch(&mut patched);
-    // A false length shows at a moment that depends on the buffers' sizes, so that stays true.
-    patched[3..5].copy_from_slice(&stand_in[3..5]);
-
-    for (byte, (old, new)) in record.iter_mut().zip(stand_in.iter().zip(&patched)) {
-        *byte ^= old ^ new;
-    }
-    patched != stand_in
+    server.has_met_odd_input |= is_odd;
+    server.wire.extend(record);
 }

@@ -51,6 +51,11 @@ fn journal() {
 }
 
 #[test]
+fn records() {
+    survives("records", 3_000);
+}
+
+#[test]
 fn frames() {
     survives("frames", 10_000);
 }
