@@ -439,8 +439,8 @@ fn a_holder_that_keeps_opening_does_not_hold_up_a_detach_beside_slow_disks() {
     world.admin(AdminRequest::Detach { volume, node }).unwrap();
 
     let end = world.now + 60 * SECOND;
-    loop {
-        let (incarnation, after) = (Incarnation(rand::random()), world.record("v").generation);
+    for incarnation in (1 << 32..).map(Incarnation) {
+        let after = world.record("v").generation;
         let _ = world.petition(A, &own, Petition::Open { incarnation, after });
         world.run(SECOND / 10);
         if world.view("v").fence_holds {

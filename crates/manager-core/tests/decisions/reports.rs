@@ -74,7 +74,7 @@ fn a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off() {
     let Ok(Reply::Attachment(found)) = world.call("d", Request::Node(find)) else {
         panic!()
     };
-    let (incarnation, after) = (Incarnation(rand::random()), world.record("v").generation);
+    let (incarnation, after) = (Incarnation(77), world.record("v").generation);
     let open = NodeRequest::Petition {
         attachment: found.attachment.id,
         volume: found.attachment.volume,

@@ -5,15 +5,18 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Child, Command, Stdio};
 
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use stonework_control::{Role, VolumeView};
 use stonework_dev::Signal;
 
 use crate::harness::{MIB, Region, Run, TestCluster, binary, eventually, tool};
 
+/// The place of the call is the seed, since fresh bytes would now and then begin with a format's magic number.
+#[track_caller]
 fn random(len: u64) -> Vec<u8> {
-    let mut data = vec![0; len as usize];
-    rand::rng().fill(&mut data[..]);
+    let (place, mut data) = (std::panic::Location::caller(), vec![0; len as usize]);
+    StdRng::seed_from_u64((place.line() << 8 | place.column()).into()).fill(&mut data[..]);
     data
 }
 
@@ -473,7 +476,7 @@ fn a_copy_that_stands_still_says_what_it_waits_for() {
     let cluster = TestCluster::up("--servers 6");
     let feed = "head -c 2M /dev/urandom
                 timeout 60 sh -c 'until grep -qs \"the copy waits\" said; do sleep 0.1; done'";
-    let line = format!("({feed}) | volume import v - --create --size 4M 2>said");
+    let line = format!("({feed}) | volume import v - --create --size 4M --raw 2>said");
     shell(&cluster, &line).succeeds();
 }
 
