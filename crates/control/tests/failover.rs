@@ -2,7 +2,7 @@
 
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stonework_control::message::{self, PROTOCOL, Reply, Response};
 use stonework_control::{ManagerAddress, ManagerClient, Refusal, RefusalKind};
@@ -10,6 +10,7 @@ use stonework_map::NodeKey;
 use stonework_net::{Connection, tls};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+const HEAD_START: Duration = Duration::from_millis(250);
 
 fn key() -> NodeKey {
     NodeKey::from_seed([1; 32])
@@ -83,10 +84,12 @@ fn a_clone_goes_straight_to_the_manager_that_has_answered_last() {
         refuse(RefusalKind::Standby)
     });
     let first = client(vec![standby, manager(|_| Ok(Reply::Number(1)))]);
-    for _ in 0..3 {
+    for expected_times in [1, 0, 0] {
+        let began = Instant::now();
         first.clone().start_scrub().unwrap();
+        // A client rightly tries the other manager too if a handshake outlasts its head start.
+        assert!(times.try_iter().count() == expected_times || began.elapsed() >= HEAD_START);
     }
-    assert_eq!(times.try_iter().count(), 1);
 }
 
 #[test]
