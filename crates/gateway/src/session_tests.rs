@@ -561,6 +561,29 @@ fn a_dead_hosts_stalled_writes_do_not_limit_its_successor() {
 }
 
 #[test]
+fn a_second_byte_follows_a_probe_that_has_no_answer() {
+    let gateway = Gateway::new();
+    let mut first = gateway.connect_by_tcp(1 << 20);
+    let stalled = first.write(0);
+    assert_eq!(stalled.len(), 1);
+    let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+    first.client.attach_filter(&drop_all).unwrap();
+
+    let mut second = gateway.connect();
+    assert!(second.write(4096).is_empty());
+    (0..10).for_each(|_| drop(first.turn()));
+
+    // The kernel sends both again, and the session has no further turn.
+    first.client.detach_filter().unwrap();
+    let mut received_bytes = 0;
+    repeat_until("two bytes have come", || {
+        received_bytes += first.client.read(&mut [0; 16]).unwrap_or(0);
+        received_bytes >= 2
+    });
+    assert_eq!(received_bytes, 2);
+}
+
+#[test]
 fn a_name_that_two_volumes_have_is_listed_once() {
     let exports = &Gateway::new().context.exports;
     let list = [1, 2].map(listed);

@@ -16,7 +16,6 @@ fn a_read_goes_round_a_server_that_an_append_has_found_paused() {
         story.must_succeed(small);
         story.step(Action::Notify);
 
-        // The member's column is a data column in at least one of the segments or tellings.
         for block in 1..32 {
             let read = story.read(holder, block);
             assert!(story.must_end(read.clone()));
