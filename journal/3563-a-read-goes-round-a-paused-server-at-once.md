@@ -1,7 +1,5 @@
 # A read can go round a paused server at once
 
-**The rule below is not in the product yet.** It is 55077bfd, on the branch `lost/host-paused-servers`. It has passed the simulator and the lying servers, but not the whole of the system tests.
-
 ## The problem
 
 The main load's reads should keep a p99.9 of 5 ms beside a server that stops for 100 ms twice a second. A probe noted each request's time in the gateway, and how much of it the worker was busy. This is 19 s on an idle EPYC VM, at 84%:
@@ -43,6 +41,13 @@ With no staller, those 4 KiB reads had a p99.9 of 1.3 to 2.0 ms, with or without
 
 **The main load's p99.9 is not shown to be better, and misses 5 ms.** The long run's worse figures came with writes of 19 and 45 ms, which the rule does not touch, so we take them for stalls of the disk.
 With no staller at all it was 4.5 to 5.3 ms, of which the worker was busy for about 3. An earlier run, whose host withheld its CPU, gave the same counts and no usable times.
+
+## Where every server is late at times
+
+We feared that the rule would multiply the Gets where no server stalls but all are slow now and then. So the gateways of two test builds took three turns on one cluster in memory, at a load average of about 300.
+Under the main load at 1,000 a second, on four volumes, each I/O took 1.18, 1.09 and 1.63 Gets without the rule, and **0.90, 0.88 and 0.93** with it. That build also fetched a scattered read in one errand, which asks for the same Gets.
+
+**Tests.** `no_read_waits_for_a_server_that_a_fence_check_has_found_paused`, and the story `a_read_goes_round_a_server_that_an_append_has_found_paused` for the mutant `asks_paused_servers`.
 
 ## What gained nothing
 
