@@ -26,7 +26,7 @@ and neither did `nbd-fuzz`. The simulator had only 4 KiB blocks.
 
 | option | |
 |---|---|
-| say that only 4 KiB are atomic | It breaks the brief's promise, and programs that rely on it. |
+| say that only 4 KiB are atomic | It breaks a promise, and programs that rely on it. |
 | cut a request only between blocks | It is not enough. Changes are acknowledged in any order, so a small write that was merged with a pending large one shows 4 KiB of that. |
 | also order the acknowledgements within a block | It would keep small writes small, but needs a new rule in the holder and the closer. Not built. |
 | **widen each change to whole blocks** | It is the rule for sectors with another constant. A write of 4 KiB to a block of 64 KiB then costs 64 KiB, as in the first engine. |
