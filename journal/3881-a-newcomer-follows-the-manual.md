@@ -17,6 +17,8 @@ Every command that was run did what its page says: the README's demo and dev clu
 the trash, sets, imports, the conversion of a plain volume, and back-ups to SeaweedFS. With `--iops 100 --burst 4x3s`, fio did 440, 400, 370, 100, 100 and 100 reads in successive seconds.
 An upgrade to the patched next release, with `cluster restart`, both gateways' handovers and the switch, gave a verifying fio no error.
 
+The first calls of API and the package's installation [worked too](3882-the-package-and-its-units.md).
+
 Not run: `nbd-client`, `cryptsetup`, TLS, proxies, full disks, libvirt, a migration within one host, and the steps from 0.1 and 0.2.
 
 ## What stumbled
