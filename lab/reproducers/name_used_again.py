@@ -12,7 +12,7 @@ from rig import *
 SERVERS = [f"s{index}" for index in range(6)]
 # They are most of the servers, since a first volume waits for most.
 NEW_SERVERS = [f"s{index}" for index in range(6, 13)]
-IS_LATE = sys.argv[1:] == ["late"]
+IS_LATE = "late" in sys.argv
 
 
 def read(uri):
@@ -58,7 +58,7 @@ with Cluster() as c:
     back_up("backup")
     for server in SERVERS * IS_LATE:
         c.kill(server)
-    c.sh("volume", "delete", "v", "--force", "--wait", 0)
+    c.sh("volume", "delete", "v", "--force", *PURGE, "--wait", 0)
     if IS_LATE:
         assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", "--code", "4+2", check=False), "a name is used again before its deletion is confirmed"
         restore("first")

@@ -56,7 +56,7 @@ COMMANDS = {
     "standby": "volume attach guest --node g1 --force",
     "revoke": "revoke g0",
     "remove": "node remove g0 --force",
-    "delete": "volume delete guest --force",
+    "delete": " ".join(["volume delete guest --force", *PURGE]),
     "forgotten": "revoke {key}",
     "unlisted": "node remove g0",
 }

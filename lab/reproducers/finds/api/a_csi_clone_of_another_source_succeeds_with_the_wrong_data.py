@@ -5,7 +5,7 @@ The clone's own source has been deleted, and no name is used twice. In the contr
 
 from api_kit import CONTROL, ApiCluster, CsiError, capability
 from outcome import playing
-from rig import M, Nbd, say, verdict
+from rig import PURGE, M, Nbd, say, verdict
 
 with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     for name in "ab":
@@ -18,7 +18,7 @@ with playing(), ApiCluster(capacity=[64 * M] * 6) as c:
     clone("k8s:a@of-a")
     if not CONTROL:
         c.sh("snap", "rm", "k8s:a@of-a")
-        c.sh("volume", "delete", "k8s:a", "--force")
+        c.sh("volume", "delete", "k8s:a", "--force", *PURGE)
     try:
         clone("k8s:b@of-b")
     except CsiError as error:

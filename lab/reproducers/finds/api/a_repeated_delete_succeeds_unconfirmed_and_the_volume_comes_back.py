@@ -10,7 +10,7 @@ import time
 
 from api_kit import ApiCluster
 from outcome import playing
-from rig import M, Nbd, say, verdict
+from rig import PURGE, M, Nbd, say, verdict
 from snapshots_kit import Site, within
 
 CONTROL = bool({"control", "--control"} & set(sys.argv))
@@ -26,16 +26,16 @@ with playing(), Both(capacity=[64 * M] * 6) as c:
     c.sh("volume", "rename", "k8s:v", "k8s:aside")
     if not CONTROL:
         c.sh("volume", "create", "k8s:v", "--size", "8M")
-        c.sh("volume", "delete", "k8s:v")
+        c.sh("volume", "delete", "k8s:v", *PURGE)
     c.sh("volume", "rename", "k8s:aside", "k8s:v")
     assert Nbd(uri).write(0, b"a" * 4096) == 0
     c.back_up()
 
     c.pause(*SERVERS)
-    request = ("DELETE", "/volumes/k8s:v?force=true&wait=0", None, "one-key")
+    request = ("DELETE", "/volumes/k8s:v?force=true&wait=0" + "&purge=true" * bool(PURGE), None, "one-key")
     assert c.api(*request)[1]["error"]["code"] == "unconfirmed"
     status = c.api(*request)[0]
-    code = c.run("volume", "delete", "k8s:v", "--force", "--wait", 1)[0]
+    code = c.run("volume", "delete", "k8s:v", "--force", *PURGE, "--wait", 1)[0]
     say(f"the API's repeat has ended with {status}, and the command with {code}")
     has_succeeded = status == 204 or code in (0, 3)
 

@@ -58,7 +58,7 @@ def play():
         before = taken(0)
         # A holder that has just been writing may borrow the space that is freed, and the servers would then keep it.
         c.sh("volume", "detach", "v")
-        c.sh("volume", "delete", "older", "--force")
+        c.sh("volume", "delete", "older", "--force", "--purge")
         c.wait(lambda: max(taken(0), taken(1)) < before - 32 * M)
         uri = c.attach_unchanged("v")
         time.sleep(1)

@@ -40,7 +40,7 @@ def play():
                 if c.p["manager"].poll() is not None:
                     return f"the manager has exited in round {index}: {c.log('manager')[-300:]}"
             assert not Nbd(c.volume("v", "16M")).write(0, b"v" * M)
-            c.sh("volume", "delete", "v", "--force")
+            c.sh("volume", "delete", "v", "--force", "--purge")
 
 
 enter_mount_namespace()

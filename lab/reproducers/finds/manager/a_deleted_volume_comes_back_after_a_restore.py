@@ -9,7 +9,7 @@ import sys
 import time
 
 from manager_kit import Site, main, within
-from rig import M, Nbd, say
+from rig import PURGE, M, Nbd, say
 
 
 def case(control):
@@ -18,7 +18,7 @@ def case(control):
         for it in kept, uri:
             assert Nbd(it).write(0, b"a" * 4096) == 0
         c.back_up()
-        say(c.must("volume", "delete", "gone", "--force"))
+        say(c.must("volume", "delete", "gone", "--force", *PURGE))
         if "refresh" in sys.argv and not control:
             for index in range(6, 12):
                 c._add_server(index, 512 * M)
@@ -45,7 +45,7 @@ def case(control):
         say("status:", *c.run("status", "--wait-ok", 10))
         if "gone" in names:
             c.confirm_names()
-            say("another delete:", *c.run("volume", "delete", "gone", "--force", "--wait", 10))
+            say("another delete:", *c.run("volume", "delete", "gone", "--force", *PURGE, "--wait", 10))
             return f"the deleted volume is back: {names}; a read by its old URI: {read}"
 
 

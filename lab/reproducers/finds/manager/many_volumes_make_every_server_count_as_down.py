@@ -23,7 +23,7 @@ def case(control):
             list(pool.map(create, range(2000 if control else 2750)))
             time.sleep(5)
             say(len(c.ask("volume", "list")), "volumes; servers up:", up := c.servers_up())
-            list(pool.map(lambda index: c.run("volume", "delete", f"v{index}", "--wait", 0), range(500)))
+            list(pool.map(lambda index: c.run("volume", "delete", f"v{index}", "--purge", "--wait", 0), range(500)))
 
         began, count, write = time.time(), 0, 0
         while write == 0 and time.time() < began + 15:

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from manager_kit import Site, main, within
-from rig import M, Nbd, say
+from rig import PURGE, M, Nbd, say
 
 
 def case(control):
@@ -32,7 +32,7 @@ def case(control):
         c.wait_ok()
         if not control:
             copy_disk()
-        c.must("volume", "delete", "brief")
+        c.must("volume", "delete", "brief", *PURGE)
         c.wait_ok()
         c.restore()
         c.must("manager", "resume")

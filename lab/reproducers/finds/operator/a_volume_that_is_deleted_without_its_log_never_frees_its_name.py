@@ -8,7 +8,7 @@ With `--control` the salvage comes before the deletion.
 """
 
 from operator_kit import IS_CONTROL, Site, main, pattern
-from rig import M, Nbd, say
+from rig import PURGE, M, Nbd, say
 
 
 def play():
@@ -26,7 +26,7 @@ def play():
         if IS_CONTROL:
             c.sh("volume", "salvage", "web", "--force")
             c.wait(lambda: c.run("volume", "salvage", "web")[0] == 3)
-        status, text = c.run("volume", "delete", "web", "--force", "--wait", 15)
+        status, text = c.run("volume", "delete", "web", "--force", *PURGE, "--wait", 15)
         if status:
             say(text)
             say("salvage:", *c.run("volume", "salvage", "web", "--force"))

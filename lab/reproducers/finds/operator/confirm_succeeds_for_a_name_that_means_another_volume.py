@@ -18,7 +18,7 @@ def play():
             c.sh("volume", "clone", "web@v1", "heir")
         old = c.ask("volume", "show", "web")["id"]
         c.back_up()
-        c.sh("volume", "delete", "web", "--force")
+        c.sh("volume", "delete", "web", "--force", "--purge")
         new = c.ask("volume", "create", "web", "--size", "4M")["id"]
 
         c.restore()

@@ -8,7 +8,7 @@ With `--control` two servers are lost.
 """
 
 from operator_kit import IS_CONTROL, Site, comes_true, main, pattern
-from rig import M, Nbd, say
+from rig import PURGE, M, Nbd, say
 
 
 def play():
@@ -28,7 +28,7 @@ def play():
         for index in lost:
             c.sh("server", "remove", f"s{index}", "--force")
         for name in names:
-            c.sh("volume", "delete", name)
+            c.sh("volume", "delete", name, *PURGE)
         are_gone = comes_true(lambda: len(c.ask("server", "list")) == 6, 20)
 
         c.sh("volume", "create", "new", "--size", "2G")

@@ -13,7 +13,7 @@ With `fresh control` no other volume is created. With `control` alone, the delet
 import sys
 import time
 
-from rig import M, Nbd, say
+from rig import PURGE, M, Nbd, say
 from suspects_kit import IS_CONTROL, Wired, block, main, servers, shown, within
 
 IS_FRESH, DATA = "fresh" in sys.argv, block("written after the deletion had failed")
@@ -40,7 +40,7 @@ def case():
 
         away = ["g0", *servers(0 if IS_CONTROL and not IS_FRESH else 1, 6)]
         c.cut(*[pair for it in away for pair in (("manager", it), (it, "manager"))])
-        code, text = c.run("volume", "delete", "v", "--force", "--wait", 1)
+        code, text = c.run("volume", "delete", "v", "--force", *PURGE, "--wait", 1)
         say("delete:", code, text)
         assert code
         c.kill("manager")

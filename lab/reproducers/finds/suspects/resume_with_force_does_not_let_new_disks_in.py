@@ -9,7 +9,7 @@ With `control`, the manager runs on.
 
 import time
 
-from rig import M, say
+from rig import PURGE, M, say
 from suspects_kit import IS_CONTROL, Site, main, servers
 
 
@@ -17,7 +17,7 @@ def case():
     with Site(capacity=[64 * M] * 6, gateways=0) as c:
         c.sh("volume", "create", "v", "--size", "4M")
         c.wait_ok()
-        c.sh("volume", "delete", "v")
+        c.sh("volume", "delete", "v", *PURGE)
         stopped = ["manager"] * (not IS_CONTROL) + servers(4)
         for name in stopped:
             c.kill(name)
