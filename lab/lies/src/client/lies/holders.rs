@@ -135,6 +135,7 @@ pub(super) fn bad_certificates(client: &mut LyingClient) -> Result<()> {
         },
     ];
     let (host, [first, second]) = (client.host.clone(), &client.plan.values);
+    let generation = host.volume().generation;
     let others = put(client, 1, first.clone(), &Spread::all())?.certificate.0;
 
     // The notices come last, since a commit makes the earlier ones obsolete.
@@ -159,9 +160,10 @@ pub(super) fn bad_certificates(client: &mut LyingClient) -> Result<()> {
             announce(client, number, stored)?;
             continue;
         }
-        let commits = host.volume().view.commit;
         client.network.run(host.commit(number, &[&stored]))?;
-        if host.volume().view.commit != commits {
+        // The steward may commit meanwhile, as it does for a snapshot, but in a generation of its own.
+        let mark = host.volume().view.mark;
+        if (mark.generation, mark.number) == (generation, number) {
             (client.report().breaches).push("a commit of a segment without a certificate".into());
         }
 
