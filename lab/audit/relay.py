@@ -23,6 +23,10 @@ INODE_OFFSET = 84
 CHUNK_BYTES = 256 << 10
 SLOW_BYTES_PER_SECOND = 1 << 20
 
+# Hosts that are cut off dial thousands of times. If each of those links searched or polled by itself, the relay would
+# accept no other host's. So one search notes every socket that it meets, and one link watches each cut for all.
+owners, searching, watching = {}, threading.Lock(), {}
+
 
 def peer_inode(link):
     """The inode of the socket at the other end of a loopback connection. See sock_diag(7)."""
@@ -43,21 +47,25 @@ def peer_inode(link):
 def caller(directory, link):
     """The name of the node that has dialled. An admin's command has none, and so is never cut off."""
     target = f"socket:[{peer_inode(link)}]"
-    for entry in (directory / "pids").iterdir():
-        with suppress(OSError):
-            for descriptor in os.scandir(f"/proc/{entry.read_text()}/fd"):
-                with suppress(OSError):
-                    if os.readlink(descriptor.path) == target:
-                        return entry.name
-    return "admin"
+    with searching:
+        for entry in (directory / "pids").iterdir():
+            if target in owners:
+                break
+            with suppress(OSError):
+                for descriptor in os.scandir(f"/proc/{entry.read_text()}/fd"):
+                    with suppress(OSError):
+                        owners[os.readlink(descriptor.path)] = entry.name
+        return owners.get(target, "admin")
 
 
 def pump(source, sink, cut):
     with suppress(OSError):
         while True:
             data = source.recv(CHUNK_BYTES)
-            while os.access(cut, os.F_OK):
-                time.sleep(0.01)
+            if os.access(cut, os.F_OK):
+                with watching.setdefault(cut, threading.Lock()):
+                    while os.access(cut, os.F_OK):
+                        time.sleep(0.01)
             if not data:
                 break
             sink.sendall(data)
