@@ -2,12 +2,14 @@
 
 import itertools
 import json
+import os
 import random
 import re
 import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,6 +23,9 @@ GATEWAY_SETTINGS = f"named_volumes = {json.dumps([*VOLUMES, 'plain'])}\n"
 
 # A command or a read that takes this long has stalled. It is generous, since the audit judges no speed.
 PATIENCE_SECONDS = 240
+
+# Servers allocate the room that they lend, which is about 700 MB each on a large disk. Smaller disks let more clusters fit in memory.
+DEFAULT_CAPACITY = f"capacity_bytes = {int(os.environ['DISK_MIB']) << 20}\n" if "DISK_MIB" in os.environ else ""
 
 
 class Broken(Exception):
@@ -51,6 +56,7 @@ class Cluster:
         self.commands, self.processes, self.addresses, self.metrics = {}, {}, {}, {}
         self.servers, self.holders, self.failures = [], {}, []
         self.admin, self.exports = "manager/admin.toml", {}
+        self.faults = Counter()
 
     def address(self):
         return f"{self.host}:{next(self.ports)}"
@@ -123,6 +129,7 @@ class Cluster:
         return [self.processes.pop(name).wait(PATIENCE_SECONDS + 30) for name in names]
 
     def kill(self, *names):
+        self.faults["crashes"] += bool(names)
         if died := {name: code for name in names if (code := self.processes[name].poll()) is not None}:
             self.expect(False, f"no process dies by itself: {died}")
         self.end(signal.SIGKILL, *names)
@@ -140,6 +147,11 @@ class Cluster:
         path = self.directory / path
         path.write_text(re.sub(pattern, replacement, path.read_text(), count=1, flags=re.M))
 
+    def set_capacity(self, name, size):
+        """The table `store` is the last in a server's file."""
+        text = re.sub("^capacity_bytes.*\n", "", self.config(name).read_text(), flags=re.M)
+        self.config(name).write_text(text + "\n[store]\n" * ("\n[store]" not in text) + f"capacity_bytes = {size}\n")
+
     def disk(self, name):
         return self.directory / name / "data"
 
@@ -149,9 +161,9 @@ class Cluster:
             token = self.do("token", role, name, "--rack", f"rack-{rack or name}")
             addresses = "--address", self.advertise(name), "--listen", address, "--metrics", metrics
             self.do("join", token, "--dir", name, "--data-dir", self.disk(name), *addresses)
-            if self.store_settings:
+            if settings := self.store_settings + DEFAULT_CAPACITY * ("capacity_bytes" not in self.store_settings):
                 with open(self.directory / name / "servers" / f"{name}.toml", "a") as file:
-                    file.write(f"\n[store]\n{self.store_settings}")
+                    file.write(f"\n[store]\n{settings}")
             self.servers.append(name)
         else:
             self.do("join", self.do("token", role, name), "--dir", name, "--no-proxy", "--listen", address, "--metrics", metrics)

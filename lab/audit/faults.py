@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import os
 import random
 import shutil
 import socket
@@ -113,6 +114,10 @@ def flip_bits(directory, flips):
                 if byte := file.read(1):
                     file.seek(at)
                     file.write(bytes([byte[0] ^ 1 << random.randrange(8)]))
+            # Most slots are only allocated, so as many flips again are aimed at those that have been written.
+            places = (random.randrange(size) for _ in range(200 * flips if size and path.name.startswith("slots") else 0))
+            for at in itertools.islice((at for at in places if os.pread(file.fileno(), 1, at).strip(b"\0")), flips):
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << random.randrange(8)]), at)
 
 
 def rot(c):
@@ -137,8 +142,7 @@ def full_disks(c):
     with c.phase("disks fill up", "any"):
         for name in c.servers:
             c.stop(name)
-            with open(c.config(name), "a") as file:
-                print(f"\n[store]\ncapacity_bytes = {160 << 20}", file=file)
+            c.set_capacity(name, 160 << 20)
             c.start(name)
         c.do("volume", "create", "hog", "--size", "2G", "--code", c.code)
         c.attach("hog", "g1")
@@ -148,7 +152,7 @@ def full_disks(c):
         reads = (f"read -P {i + 1} {32 * i}M 32M" for i in range(taken))
         c.expect(all(c.qemu_io("g1", "hog", read, seconds=10) for read in reads), "full disks lose nothing")
         c.record("read-all")
-        c.do("volume", "delete", "hog", "--force")
+        c.do("volume", "delete", "hog", "--force", "--purge")
         c.settle()
     with c.phase("space is back", "steady"):
         pass
@@ -190,10 +194,11 @@ def pauses_amid_rebuilds(c):
             c.signal(SIGCONT, name)
             c.heal()
         c.expect(not charges(c), f"nobody is charged: {charges(c)}")
-        c.do("volume", "delete", "bulk", "--force")
+        c.do("volume", "delete", "bulk", "--force", "--purge")
 
 
 def lie(c, name, mode):
+    c.faults["lies"] += mode != "honest"
     proxy = ["stonework-lab", "lie", "--key", f"{name}/servers/{name}.key", "--listen", c.addresses[name]]
     if f"{name}-proxy" not in c.processes:
         private = c.address()

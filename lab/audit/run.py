@@ -86,9 +86,10 @@ def main():
         for story in PARTS[arguments.part]:
             if not arguments.only or story.__name__ in arguments.only:
                 story(cluster)
-    except Exception:
+    except (Exception, SystemExit):
         cluster.expect(False, traceback.format_exc())
     finally:
+        print("faults:", dict(cluster.faults))
         cluster.close()
     clean = check.passes(cluster.history)
     print(f"{len(cluster.failures)} claims failed")

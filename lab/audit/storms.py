@@ -75,6 +75,7 @@ class RelayedCluster(Cluster):
             links |= {(receiver, sender) for sender, receiver in links}
 
         files = [self.directory / "cuts" / f"{sender}-{receiver}" for sender, receiver in links]
+        self.faults["cuts"] += bool(files)
         for file in files:
             file.touch()
         try:
@@ -88,6 +89,7 @@ class RelayedCluster(Cluster):
 
     @contextmanager
     def paused(self, *names):
+        self.faults["pauses"] += bool(names)
         self.signal(SIGSTOP, *names)
         try:
             yield
@@ -460,8 +462,8 @@ def full_disks(c):
         c.record("fill", *c.holder_uris(), "--share", 1)
         c.commands["load"] = c.recorder("load", *c.uris(), "--mix", "overwrites")
         for name in c.servers:
-            with c.dead(name), open(c.config(name), "a") as file:
-                print(f"capacity_bytes = {64 * MIB}", file=file)
+            with c.dead(name):
+                c.set_capacity(name, 64 * MIB)
         c.start("load")
         c.heal()
 

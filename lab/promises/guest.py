@@ -49,14 +49,14 @@ class Link:
     """One connection, with structured replies and `base:allocation`. No request times out."""
 
     @classmethod
-    async def open(cls, uri, is_sharer=False):
+    async def open(cls, uri, is_sharer=False, dial=None):
         self, address = cls(), urlparse(uri)
         self.opened, self.cookies, self.waiting = time.monotonic(), itertools.count(), {}
         try:
             if address.port:
                 self.reader, self.writer = await asyncio.open_connection(address.hostname, address.port)
             else:
-                dial = dial_as_new_guest if is_sharer else one_guest.dial
+                dial = dial or (dial_as_new_guest if is_sharer else one_guest.dial)
                 self.reader, self.writer = await dial(parse_qs(address.query)["socket"][0])
         except OSError as error:
             raise Lost from error
@@ -123,17 +123,63 @@ class Link:
         self.fail()
 
 
+class ResendingLink:
+    """A sharer's connection that is dialled anew when it is lost, and sends its unanswered requests again, as QEMU does.
+
+    SIGUSR1 has it hang up with replies unread, and stay away for a while. So a process may have only one.
+    """
+
+    def __init__(self, uri, dial):
+        self.uri, self.dial, self.opened = uri, dial, time.monotonic()
+        self.link, self.dialling = None, asyncio.Lock()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, lambda: asyncio.create_task(self.hang_up()))
+
+    async def hang_up(self):
+        self.link.writer.transport.pause_reading()
+        await asyncio.sleep(0.2)
+        async with self.dialling:
+            self.link.close()
+            await asyncio.sleep(0.5)
+
+    async def connected(self):
+        async with self.dialling:
+            while not self.link or self.link.writer.is_closing():
+                try:
+                    self.link = await Link.open(self.uri, True, self.dial)
+                except Lost:
+                    await asyncio.sleep(0.1)
+            self.size = self.link.size
+            return self.link
+
+    def send(self, requests):
+        return [asyncio.create_task(self.until_answered(request)) for request in requests]
+
+    async def until_answered(self, request):
+        while True:
+            try:
+                return await (await self.connected()).send([request])[0]
+            except Lost:
+                await asyncio.sleep(0.01)
+
+    def close(self):
+        self.link.close()
+
+
 class Guest:
     """Uses one attachment, and logs each call as a `judge.Call`."""
 
     last_answer = 0
 
-    def __init__(self, log, attachment):
-        self.log, self.attachment, self.unit = log, attachment, attachment.unit
+    def __init__(self, log, attachment, resends=None):
+        self.log, self.attachment, self.unit, self.resends = log, attachment, attachment.unit, resends
         # A snapshot `v@s` and a clone `v.c` hold bytes that were written to `v`.
         self.family = attachment.volume.split("@")[0].split(".")[0]
 
     async def connect(self):
+        if self.resends:
+            dials = {"as the same guest": asyncio.open_unix_connection, "as a new guest": dial_as_new_guest}
+            await (link := ResendingLink(self.attachment.uri, dials[self.resends])).connected()
+            return link
         while True:
             try:
                 return await Link.open(self.attachment.uri, self.attachment.role == "shared")
@@ -228,11 +274,11 @@ async def wait_while_answered(tasks, patience):
     return not pending
 
 
-async def run(history, attachments, patience, connections=1, **settings):
+async def run(history, attachments, patience, connections=1, resends=None, **settings):
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     with record.open_log(history) as log:
-        guests = [Guest(log, Attachment(*attachment)) for attachment in attachments * connections]
+        guests = [Guest(log, Attachment(*attachment), resends) for attachment in attachments * connections]
         tasks = [asyncio.create_task(guest.load(stop, **settings)) for guest in guests]
         print("running", flush=True)
         await stop.wait()

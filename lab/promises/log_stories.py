@@ -67,6 +67,24 @@ def cut_records(c: Rig, counter: str, provoke: Callable[[], object], **load: obj
     hands. What a deposed holder had sent arrives only after its heir has read and written. The metric `counter` counts such records."""
     liars = may_lie(c, c.servers[: c.f])
     made = Counter[int]()
+
+    def counted(gateway: str) -> int:
+        try:
+            return int(c.metric(gateway, counter))
+        except Broken:
+            return 0  # It is still starting.
+
+    # A gateway that crashes forgets its count, and every round may crash it. So one record is made with no fault first.
+    gateway = gateway_of(c.holder("plain"))
+    guest = c.load(**{**HEAVY, "depth": 8, **load})
+    for _ in range(4):
+        provoke()
+        if c.soon(lambda: counted(gateway), 10):
+            break
+    made[c.processes[gateway].pid] = counted(gateway)
+    c.unload(guest)
+    c.heal()
+
     for _ in c.rounds():
         old, lie = c.holder("plain"), random.choice(["honest", random.choice(LIES)])
         gateway = gateway_of(old)

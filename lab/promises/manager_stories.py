@@ -402,13 +402,13 @@ def restores(c):
     return "P39 P40 P55"
 
 
-def delete_and_forget(c, attachment, state, absent):
+def delete_and_forget(c, attachment, state, absent, purges):
     """Deletes a volume while the `absent` servers are dead, and loses the manager. Returns whether the deletion was acknowledged."""
     # A copy from the manager's last term is the hardest to notice.
     c.copy_disks(["manager"]) if state == "an old copy" else back_up(c)
     c.retire(attachment)
     c.crash(*absent)
-    is_deleted = not c.attempt("volume", "delete", attachment.volume, "--force").returncode
+    is_deleted = not c.attempt("volume", "delete", attachment.volume, "--force", *["--purge"] * purges).returncode
     time.sleep(random.choice([0, 2]) if len(absent) <= c.f else 2)
     lose_state(c, "manager/old" if state == "an old copy" else None)
     if state == "a back-up":
@@ -424,7 +424,7 @@ def must_stay_deleted(c, promise, claim, old):
     return is_gone
 
 
-def deletions(c):
+def deletions(c, purges=True):
     """A volume is deleted, and the manager returns on a state from before that. The name is then given to a new volume."""
     c.set_up(c.n)
     c.create("plain")
@@ -433,7 +433,7 @@ def deletions(c):
         volume, absent = f"doomed{number}", random.sample(c.servers, count)
         c.create(volume, size=MIB)
         old = c.holder(volume)
-        is_deleted = delete_and_forget(c, old, state, absent)
+        is_deleted = delete_and_forget(c, old, state, absent, purges)
         c.start("manager", *absent)
 
         promise, claim = "P56" if state == "an old copy" else "P55", f"a deletion without {absent}, and then {state}"
@@ -453,13 +453,17 @@ def deletions(c):
     return "P55 P56"
 
 
-def unheard_deletion(c):
+def deletions_to_the_trash(c):
+    return deletions(c, purges=False)
+
+
+def unheard_deletion(c, purges=True):
     """Only one server hears of a deletion, and it is away when an old copy of the manager returns and is used."""
     c.set_up(c.n)
     c.create("plain")
     c.create("doomed", size=MIB)
     old, (witness, *absent) = c.holder("doomed"), c.servers
-    is_deleted = delete_and_forget(c, old, "an old copy", absent)
+    is_deleted = delete_and_forget(c, old, "an old copy", absent, purges)
     c.crash(witness)
     c.start("manager", *absent)
     is_grown = c.soon(lambda: not c.attempt("volume", "resize", "doomed", "--size", 2 * MIB).returncode, 15)
@@ -475,6 +479,10 @@ def unheard_deletion(c):
     else:
         c.verdict("P56", True, "a deletion that one server had heard of was not acknowledged")
     c.must_end("P56", "another volume works")
+
+
+def unheard_deletion_to_the_trash(c):
+    unheard_deletion(c, purges=False)
 
 
 def force_on(c):

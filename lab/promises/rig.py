@@ -184,7 +184,7 @@ class Rig(storms.RelayedCluster):
 
     def load(self, attachments=None, **settings):
         name = f"load{next(self.numbers)}"
-        settings |= {"history": str(self.history), "attachments": attachments or self.attached, "patience": PATIENCE_SECONDS}
+        settings = {"history": str(self.history), "attachments": attachments or self.attached, "patience": PATIENCE_SECONDS} | settings
         with open(self.directory / "load.log", "a") as log:
             command = [sys.executable, guest.__file__, json.dumps(settings)]
             self.processes[name] = one_guest.start_load(command, stdout=subprocess.PIPE, stderr=log)
@@ -258,12 +258,16 @@ class Rig(storms.RelayedCluster):
         with record.open_log(self.history) as log:
             return asyncio.run(make(log))
 
+    def note_stall(self):
+        self.stall_status = self.status()
+        for name in {*self.servers, *map(gateway_of, self.attached)} & set(self.processes):
+            self.run("curl", "-s", "--max-time", 1, "-o", f"{name}-at-stall.metrics", f"{self.metrics[name]}/metrics")
+
     def must_end(self, promises, claim, calls=None, patience=PATIENCE_SECONDS):
         """By default reads every block through every attachment, and then writes some. Returns what hangs."""
         began, self.stall_status = time.monotonic(), None
-        note = lambda: setattr(self, "stall_status", self.status())
-        hung = self.hung(calls or self.pieces(self.attached), patience, note)
-        hung = hung or ([] if calls else self.hung(self.some_writes(self.attached), patience, note))
+        hung = self.hung(calls or self.pieces(self.attached), patience, self.note_stall)
+        hung = hung or ([] if calls else self.hung(self.some_writes(self.attached), patience, self.note_stall))
         if not hung:
             self.verdict(promises, True, f"{claim} ({time.monotonic() - began:.1f} s)")
             return []
@@ -313,6 +317,7 @@ class Rig(storms.RelayedCluster):
 
     def finish(self, also):
         """Stops everything, and judges the record. `also` are the further promises that a clean record shows."""
+        self.say("faults:", dict(self.faults))
         if "manager" in self.processes:
             self.signal(signal.SIGCONT, *self.processes)
             accused = {key: count for key, count in self.accusations().items() if key[0] not in self.faulty}

@@ -7,6 +7,7 @@ after a rollback, is a new volume to which the snapshot was written before its f
 Marks:  snapshot NAME ASKED              VOL@SNAP is ready, and was first asked for at that time. It must be read whole at least once
         origin VOLUME SNAPSHOT PROMISES  from now on the volume has that snapshot's contents. A violation in it breaks these promises too
         changes OLDER NEWER RUNS         a difference or a dirty bitmap has listed these runs of units, each as its first and its count
+        set SNAPSHOTS                    these are of one point in the order of their volumes' writes
         full SNAPSHOTS                   the status says that a disk is full, while these snapshots keep space
 """
 
@@ -31,6 +32,7 @@ class Snapshot(NamedTuple):
     asked: float
     ready: float
     contents: dict[int, int]  # what each unit was first read as
+    newest_of_set: float = 0  # when the newest write in any snapshot of its set began
 
 
 EMPTY = Snapshot("", 0, 0, {})
@@ -80,6 +82,9 @@ def check_volume(volume: str, origin: dict[int, int], calls: list[Call], marks: 
     found = lambda reads: list(judge.violations(inheriting(volume, origin, calls + reads), marks))
 
     if not (as_crashes := found([as_read(each, min(newest(each), each.ready)) for each in snapshots])):
+        if any(each.newest_of_set for each in snapshots):
+            as_sets = found([as_read(each, min(max(newest(each), each.newest_of_set), each.ready)) for each in snapshots])
+            yield from (("P281", text) for _, text in as_sets)
         return
     if without_snapshots := found([]):
         yield from without_snapshots
@@ -136,6 +141,11 @@ def violations(all_calls: list[Call], marks: list[Mark]) -> Violations:
     snapshots = {name: Snapshot(name, asked, ready, {}) for ready, _, name, asked in of_kind("snapshot")}
     for snapshot in snapshots.values():
         yield from learn_contents(snapshot, calls[snapshot.name], ending)
+
+    starts = {call.value: call.start for call in all_calls if call.kind == "write" and call.value}
+    for _, _, names in of_kind("set"):
+        newest = max(starts.get(value, 0) for name in names for value in (0, *snapshots[name].contents.values()))
+        snapshots |= {name: snapshots[name]._replace(newest_of_set=newest) for name in names}
 
     for declaration in of_kind("volume"):
         _, _, volume, unit, block, _ = declaration

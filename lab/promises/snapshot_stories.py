@@ -554,7 +554,7 @@ def provoke_cleaning(c: Rig) -> bool:
     holder = c.holder("plain")
     cleanings = partial(c.metric, gateway_of(holder), "gateway_cleanings_total")
     before, writes = cleanings(), [(holder, WRITE, first, 3) for first in range(0, 20 * MIB // holder.unit, 4)]
-    return c.soon(lambda: not c.hung(random.sample(writes, len(writes) // 2), width=16) and cleanings() > before, 10)
+    return c.soon(lambda: not c.hung(random.sample(writes, len(writes) // 2), width=16) and cleanings() > before)
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks the promises of docs/PROMISES.md on real processes, with no excuses, and prints a line for each.
 
-stonework, stonework-lab and curl must be on the PATH, and for `seeing` and `qemu` what `cargo xtask test` installs. It exits with 1 if a promise is broken, and
+stonework, stonework-lab and curl must be on the PATH, and for `seeing`, `qemu` and `backups` what `cargo xtask test` installs. It exits with 1 if a promise is broken, and
 with 2 if a run could not be finished or the control has failed. A run that finds something keeps its record and logs.
 All of it takes about an hour, and no run more than --minutes plus 15.
 """
@@ -29,6 +29,7 @@ import admin_stories
 import client_stories
 import log_stories
 import manager_stories
+import provider_stories
 import qemu_stories
 import snapshot_stories
 import stories
@@ -51,6 +52,8 @@ CONTROLS_MUST_BREAK = {
     "control_snapshots": "P115 P116 P117 P120 P121 P122 P124 P125 P126",
     "control_lying_holders": "P5 P117",
     "control_tenants": "P127 P128 P129",
+    "control_sets": "P281",
+    "control_resending_sharers": "P2",
 }
 
 # A part's runs, each of which is a story and a code.
@@ -70,7 +73,7 @@ PARTS = {
     "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2", "full_restart-4+2"],
     "moves": ["moves-4+2", "two_sources-4+2", "two_sources_rebuilding-4+2"],
     "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2", "claim_after_a_rollback-4+2"],
-    "deletions": ["deletions-4+2", "unheard_deletion-4+2", "lost_deletions-4+2", "replaced_witness-4+2"],
+    "deletions": ["deletions-4+2", "unheard_deletion-4+2", "lost_deletions-4+2", "replaced_witness-4+2", "deletions_to_the_trash-4+2", "unheard_deletion_to_the_trash-4+2"],
     "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "overtaken_commands-4+2", "late_reports-4+2"],
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
     "fences": ["steward_fences-4+2"],
@@ -78,7 +81,7 @@ PARTS = {
     "standbys": ["standbys-4+2", "standbys_with_late_appends-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
     "guests": ["guests-4+2", "codes-4+2", "coded_space-4+2", "sparse-4+2"],
-    "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2"],
+    "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2", "power_cuts_with_trash-4+2"],
     "placement": ["placement-4+2"],
     "seeing": ["seeing-4+2"],
     "qemu": ["linux-4+2"],
@@ -86,15 +89,22 @@ PARTS = {
     "clones": ["clones-4+2", "clones-8+4", "clones_on_full_disks-4+2"],
     "differences": ["differences-4+2"],
     "tenants": ["tenants-4+2"],
+    "trash": ["trash-4+2", "trash_on_small_disks-4+2"],
+    "sets": ["sets-4+2"],
+    "backups": ["backups-4+2"],
+    "encryption": ["encryption-4+2"],
+    "handovers": ["handovers-4+2"],
+    "shut-out": ["resending_sharers-4+2"],
     "accused": ["accused-4+2"],
     "control": [f"{story}-4+2" for story in CONTROLS_MUST_BREAK],
 }
 
 POWER_CUTS_PER_MINUTE = 5
 POWER_FLAGS = {
-    "power_cuts": [],
-    "power_cuts_after_errors": ["--errors"],
-    "power_cuts_amid_moves": ["--moves"],
+    "power_cuts": ["--purge"],
+    "power_cuts_with_trash": [],
+    "power_cuts_after_errors": ["--errors", "--purge"],
+    "power_cuts_amid_moves": ["--moves", "--purge"],
     "control_power_cuts": ["--ignore", "dsync:journal"],
 }
 # The exit status of lab/audit/power/cuts.py on a machine without FUSE.
@@ -135,9 +145,12 @@ an outdated manager; no access without a grant; revoked keys; tokens; no panic a
 metrics, alerts and settings; a snapshot is a read of its volume; and is crash-consistent; and never changes; a snapshot is always taken;
 snapshots and clones are cheap; clones; flattening; rollbacks; a deleted snapshot gives space back; a chain of differences is exact;
 a difference has only changes; snapshots outlast a restore; tenants keep to their own; quotas; a request to the API acts once;
-readers of snapshots; real guests on clones and snapshots; a running guest's disk grows; space and I/O are reported"""
+readers of snapshots; real guests on clones and snapshots; a running guest's disk grows; space and I/O are reported;
+no sharer undoes another's write; a write in doubt shuts its sharer out; a write that is sent again acts once; a clean restart shuts nobody out;
+servers store nothing in the clear; the manager's key brings back all keys; a gateway's handover; the trash; sets of snapshots;
+a new cluster restores back-ups; a killed back-up harms no other"""
 # The number of each title. No story gives a verdict on the others.
-NUMBERS = [*range(1, 64), *range(115, 134)]
+NUMBERS = [*range(1, 64), *range(115, 134), 78, 79, 134, 196, 230, 231, 244, 280, 281, 284, 286]
 
 
 def play(story, code, directory, port, minutes, seed):
@@ -148,6 +161,7 @@ def play(story, code, directory, port, minutes, seed):
     c, also, problems = Rig(directory, int(port), code, 60 * float(minutes)), "", []
     try:
         modules = stories, admin_stories, client_stories, log_stories, manager_stories, qemu_stories, snapshot_stories, tenant_stories
+        modules += (provider_stories,)
         also = next(getattr(module, story) for module in modules if hasattr(module, story))(c) or ""
     except (Exception, SystemExit, KeyboardInterrupt):
         problems.append(traceback.format_exc())
@@ -178,12 +192,16 @@ def run(arguments, ports, part, name):
         process = subprocess.Popen([sys.executable, "-B", *map(str, command)], stdout=log, stderr=log)
         try:
             process.wait(60 * arguments.minutes + SLACK_SECONDS)
+            is_late = False
         except subprocess.TimeoutExpired:
             process.terminate()
             process.wait()
+            is_late = True
     ports.put(port)
 
-    if is_audit:
+    if is_late and (is_audit or is_power):
+        verdicts, problems = [], ["it ran out of time"]
+    elif is_audit:
         verdicts, problems = [[promise, not process.returncode, f"see {name}.log"] for promise in AUDIT[part].split()], []
     elif is_power and process.returncode == CANNOT_RUN:
         verdicts, problems = [], ["this machine cannot play power cuts"]
@@ -222,6 +240,7 @@ def main():
     parser.add_argument("--with-audit", action="store_true", help="add parts of lab/audit, which need etcd and QEMU's tools")
     parser.add_argument("--minutes", type=float, default=2, help="for each run that draws its faults at random")
     parser.add_argument("--jobs", type=int, default=3, help="runs at once, each of which takes about two cores")
+    parser.add_argument("--disk-mib", help="the size of the disks that a story does not set itself; small ones take less space")
     parser.add_argument("--port", type=int, default=21000, help=f"the first of {PORTS_PER_JOB} for each job")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="for the faults, but not for timing")
     parser.add_argument("--directory", type=Path, help="for the logs; its path must be short, since it holds sockets")
@@ -232,6 +251,8 @@ def main():
     arguments.directory.mkdir(exist_ok=True)
     print(f"seed {arguments.seed}; the logs are in {arguments.directory}", flush=True)
 
+    if arguments.disk_mib:
+        os.environ["DISK_MIB"] = arguments.disk_mib
     if arguments.short:
         arguments.only, arguments.minutes = SHORT_RUNS, 0
         os.environ["PATIENCE_SECONDS"] = str(SHORT_PATIENCE_SECONDS)

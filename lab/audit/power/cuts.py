@@ -32,8 +32,9 @@ FAILING = ["dsync:journal", "write:slots", "sync:slots", "allocate:", "syncdir:"
 class Admin(threading.Thread):
     """Creates and deletes volumes, and remembers what the manager has acknowledged."""
 
-    def __init__(self, rig, code, number):
+    def __init__(self, rig, code, number, purges):
         super().__init__(daemon=True)
+        self.how = ["--purge"] * purges
         self.rig, self.code, self.number, self.present, self.absent = rig, code, number, set(), set()
         self.ending = threading.Event()
 
@@ -44,7 +45,7 @@ class Admin(threading.Thread):
                 return
             if index % 4 == 0:
                 self.present.add(name)
-            elif self.rig.attempt("volume", "delete", name, "--wait", "0").returncode == 0:
+            elif self.rig.attempt("volume", "delete", name, *self.how, "--wait", "0").returncode == 0:
                 self.absent.add(name)
 
     def check(self):
@@ -130,7 +131,7 @@ def run(options):
                 if drained:
                     rig.do("server", "drain", drained, "--cancel")
                 rig.do("server", "drain", drained := chance.choice(rig.servers), "--no-wait")
-            admin = Admin(rig, options.code, number)
+            admin = Admin(rig, options.code, number, options.purge)
             admin.start()
             try:
                 time.sleep(chance.uniform(0.2, 2))
@@ -196,6 +197,7 @@ if __name__ == "__main__":
     parser.add_argument("--moves", action="store_true", help="there is one server more, and each cut comes during a drain")
     parser.add_argument("--errors", action="store_true", help="before each cut, writes and syncs fail at all servers at once")
     parser.add_argument("--garble", action="store_true", help="a cut leaves noise in some of the sectors that were being written")
+    parser.add_argument("--purge", action="store_true", help="the admin's deletions skip the trash")
     parser.add_argument("--ignore", default="nothing", help="a control: syncs that match do nothing, e.g. dsync:journal")
     parser.add_argument("--preload", help="a control: LD_PRELOAD for the nodes, e.g. buffered.so with NEVER_SYNC=1")
     parser.add_argument("--only-answers", action="store_true", help="let stores report damage")
