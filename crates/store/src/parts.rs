@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -459,8 +460,15 @@ impl PartStore {
             return self.read_in(Lane::Bulk, segment, part, rows);
         };
         let (lane, reading) = (self.readers).begin(segment.volume, wanted.len() * BLOCK_BYTES);
+        if !self.readers.is_streaming(segment.volume) {
+            self.disk.note_quiet_read();
+        }
         let read = self.read_in(lane, segment, part, rows);
         read.inspect(move |_| drop(reading)).boxed_local()
+    }
+
+    pub fn tick(&self, elapsed: Duration) {
+        self.readers.tick(elapsed);
     }
 
     /// Like [`Self::read`]. Only a guest's read leaves its proof page in the cache.

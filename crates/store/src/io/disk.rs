@@ -34,8 +34,10 @@ const MAX_BULK_BYTES: usize = 1152 << 10;
 const MIN_BULK_BYTES: usize = 256 << 10;
 const BACKLOG_FRACTION: usize = 16;
 
-/// The most that the device is given of [`Lane::Stream`] at once. It is enough to keep a device busy (journal 3820).
-const MAX_STREAM_BYTES: usize = 512 << 10;
+/// The most that the device is given of [`Lane::Stream`] at once, while others use it. That costs streams up to a
+/// fifth of their rate (journal 3820), so it ends this long after the last write of the journal, or quiet guest's read.
+const MAX_STREAM_BYTES: usize = 256 << 10;
+pub(crate) const STREAM_TIME: Duration = Duration::from_secs(1);
 
 /// Guests count as reading for so many tasks after one of their reads.
 const READING_TASKS: TaskId = 256;
@@ -54,7 +56,7 @@ pub(crate) enum Lane {
     Journal,
     /// At once.
     Prompt,
-    /// When the device has few other reads of this lane. It is for a guest that has many reads in progress.
+    /// When the device has few other reads of this lane, or no other users. It is for a guest that has many reads in progress.
     Stream,
     /// When the device has little other bulk work.
     Bulk,
@@ -100,6 +102,8 @@ struct State {
     /// The reads of [`Lane::Stream`] that are held back, and the bytes of those that the device has.
     held_back_stream: VecDeque<Transfer>,
     stream_bytes: usize,
+    /// For how long nobody has used the device whom streams would hold up.
+    streams_alone: Duration,
     traffic: Traffic,
     is_hung: bool,
     fault: Option<Fault>,
@@ -121,6 +125,7 @@ impl Disk {
             bulk_bytes: 0,
             held_back_stream: VecDeque::new(),
             stream_bytes: 0,
+            streams_alone: Duration::ZERO,
             traffic: Traffic::default(),
             is_hung: false,
             fault: None,
@@ -230,6 +235,9 @@ impl Disk {
             state.traffic.written_bytes += bytes as u64;
         }
 
+        if lane == Lane::Journal {
+            state.streams_alone = Duration::ZERO;
+        }
         if lane.is_bulk() {
             state.held_back_bytes += bytes;
             state.held_back[usize::from(lane == Lane::GuestBulk)].push_back(transfer);
@@ -255,6 +263,11 @@ impl Disk {
         false
     }
 
+    /// A guest that does not stream is about to read.
+    pub fn note_quiet_read(&self) {
+        self.0.borrow_mut().streams_alone = Duration::ZERO;
+    }
+
     pub fn mark_reads(&self) -> ReadMark {
         ReadMark(self.0.borrow().next_id)
     }
@@ -272,7 +285,7 @@ impl Disk {
     pub fn start(&self) {
         let state = &mut *self.0.borrow_mut();
         while state.fault.is_none()
-            && state.stream_bytes < MAX_STREAM_BYTES
+            && (state.stream_bytes < MAX_STREAM_BYTES || state.streams_alone > STREAM_TIME)
             && let Some(transfer) = state.held_back_stream.pop_front()
         {
             state.stream_bytes += transfer.bytes();
@@ -309,6 +322,7 @@ impl Disk {
     /// Lets time pass for the tasks that the device has. Those that are held back only wait their turn.
     pub fn tick(&self, elapsed: Duration) {
         let state = &mut *self.0.borrow_mut();
+        state.streams_alone += elapsed.min(MAX_TICK);
         let begun = state.waiters.iter_mut().filter(|(_, it)| !it.is_held_back);
         state.is_hung = begun.min_by_key(|(id, _)| **id).is_some_and(|(_, oldest)| {
             oldest.waited += elapsed.min(MAX_TICK);

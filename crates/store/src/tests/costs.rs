@@ -122,31 +122,45 @@ fn a_guests_column_and_the_background_each_pass_the_others_queue() {
 }
 
 #[test]
-fn a_quiet_volumes_read_passes_most_of_a_stream() {
+fn a_stream_is_held_back_only_while_others_use_the_device() {
     let rig = Rig::new();
-    let (loud, quiet) = (segment(1), segment(2));
-    for id in [loud, quiet] {
+    let (first, second) = (segment(1), segment(2));
+    for id in [first, second] {
         let write = rig.write_parts(id, DESCRIPTOR, COLUMN, images(id, Parts::first(1)));
         rig.block_on(write).unwrap().unwrap();
     }
-    rig.settle();
+    let read = |id, rows| rig.read_part(id, 0, Some(Rows::first(rows)));
+    let read_a_leaf = |id| drop(rig.block_on(read(id, 1)).unwrap().unwrap());
 
-    // The second time, the volumes have changed roles.
-    for (loud, quiet) in [(loud, quiet), (quiet, loud)] {
-        let read = |id, rows| rig.read_part(id, 0, Some(Rows::first(rows)));
+    // How many transfers a quiet volume's read takes, with those of the stream that it does not pass.
+    let wait_beside = |loud, quiet| {
         let stream = Vec::from_iter((0..100).map(|_| read(loud, 16)));
         rig.turn();
-
         let (mut late, mut transfers) = (read(quiet, 1), 0);
         while futures::FutureExt::now_or_never(&mut late).is_none() {
             rig.disk.step_in_order();
             rig.turn();
             transfers += 1;
         }
-        assert!(transfers <= 10, "it took {transfers} transfers");
         for read in stream {
             rig.block_on(read).unwrap().unwrap();
         }
+        transfers
+    };
+
+    for (loud, quiet) in [(first, second), (second, first)] {
+        rig.pass(10);
+        read_a_leaf(quiet);
+        assert!(wait_beside(loud, quiet) <= 6);
+
+        rig.pass(10);
+        rig.commit(vec![put(1, noise(1, 100))]);
+        assert!(wait_beside(loud, quiet) <= 6);
+
+        rig.pass(10);
+        rig.block_on(read(loud, 16)).unwrap().unwrap();
+        read_a_leaf(loud);
+        assert!(wait_beside(loud, quiet) > 100);
     }
 }
 
