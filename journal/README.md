@@ -554,3 +554,4 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3880](3880-a-slip-in-a-schedule-pruned-the-back-ups.md) | A slip in a schedule would have pruned the back-ups |
 | [3881](3881-a-newcomer-follows-the-manual.md) | A newcomer follows the manual |
 | [3882](3882-the-package-and-its-units.md) | The package and its units, without systemd |
+| [3883](3883-where-a-back-ups-cpu-goes.md) | Where a back-up's CPU goes |
