@@ -406,9 +406,12 @@ impl LyingHost {
     }
 
     /// The record of one of the volume's groups.
+    ///
+    /// A flattening may end amid a misdeed, and take an ancestor's group away. The liar then wrongs another group.
     pub fn group(&self, id: GroupId) -> Verified<Group> {
         let credentials = self.session.credentials();
-        credentials.group(id).expect("it is a share's").clone()
+        let group = credentials.group(id).or(credentials.groups.first());
+        group.expect("a volume has a group").clone()
     }
 
     /// Sends the requests, and returns the answers that come in time from all but its accomplices.
