@@ -12,7 +12,7 @@ Of its 107 runs, three reported a broken promise and four could not be finished.
 | `hoarders` | P10: a correct host's write hung for 40 s. | The rig's relay. See below. | One search and one poll for all links. |
 | `lying_holders` | P5: a segment without a certificate was committed. | The lab's liar. See below. | It looks for its own mark. |
 | `disks` | P25 | It was stopped after 16 minutes, and any exit but 0 counted as broken. Its 133,108 calls were linearizable. | A run that is out of time is unfinished, and its record is still checked. |
-| `cut_seat_changes` | It had missed its aim. | A gateway that crashes forgets its count, and every round had crashed it. | One record is made with no fault first. |
+| `cut_seat_changes` | It had missed its aim. | A gateway that crashes forgets its count, and every round had crashed it. | It plays on until one is counted. Our first cure made a record with no fault first, and a second reader saw that this met the aim by itself. |
 | `differences` | Nothing was cleaned. | It wrote for 10 s to provoke the cleaner, which was too little at that load. | It writes for up to 40 s. |
 | `linux`, and its control | No image. | The machine could not fetch the kernel. | None needed. |
 

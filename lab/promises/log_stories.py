@@ -35,6 +35,7 @@ SHARED_LOG_SECONDS = 30
 # A close and the next log take two generations or three.
 MAX_GENERATIONS_PER_CLOSE = 3
 COLD_READ_ROUNDS = 2
+MAX_EXTRA_ROUNDS = 15
 
 
 def may_lie(c: Rig, names: list[str]) -> list[str]:
@@ -68,24 +69,13 @@ def cut_records(c: Rig, counter: str, provoke: Callable[[], object], **load: obj
     liars = may_lie(c, c.servers[: c.f])
     made = Counter[int]()
 
-    def counted(gateway: str) -> int:
-        try:
-            return int(c.metric(gateway, counter))
-        except Broken:
-            return 0  # It is still starting.
+    def has_missed_its_aim(_: int) -> bool:
+        for name in c.gateways:
+            made[c.processes[name].pid] = c.metric(name, counter)
+        return not made.total()
 
-    # A gateway that crashes forgets its count, and every round may crash it. So one record is made with no fault first.
-    gateway = gateway_of(c.holder("plain"))
-    guest = c.load(**{**HEAVY, "depth": 8, **load})
-    for _ in range(4):
-        provoke()
-        if c.soon(lambda: counted(gateway), 10):
-            break
-    made[c.processes[gateway].pid] = counted(gateway)
-    c.unload(guest)
-    c.heal()
-
-    for _ in c.rounds():
+    # A gateway that crashes forgets its count, and a few rounds may all crash it.
+    for _ in itertools.chain(c.rounds(), itertools.takewhile(has_missed_its_aim, range(MAX_EXTRA_ROUNDS))):
         old, lie = c.holder("plain"), random.choice(["honest", random.choice(LIES)])
         gateway = gateway_of(old)
         step, cut = hold_a_step(c, gateway)
