@@ -125,7 +125,7 @@ impl Host {
             lost_entries: 0,
             flattened_blocks: 0,
             barrier: None,
-            repair: Default::default(),
+            repair: credentials.demands.repair.clone(),
             loan: Default::default(),
         }
     }

@@ -102,6 +102,14 @@ impl Managers {
         Ok(log)
     }
 
+    pub(super) fn kill_all_and_start_one(&mut self) -> Result<()> {
+        for process in self.processes.drain(..) {
+            process.signal(Signal::KILL)?;
+            ensure!(process.wait(PATIENCE), "the manager does not die");
+        }
+        self.launch(0)
+    }
+
     /// What the leader has used so far: in its loop, and in all its threads.
     pub(super) fn cpu_seconds(&self) -> Result<[f64; 2]> {
         let pid = self.processes[0].pid();

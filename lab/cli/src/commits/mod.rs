@@ -21,12 +21,14 @@ use stonework_map::{Access, Code, NodeKey};
 
 use self::failover::Failover;
 use self::managers::Managers;
+use self::server::Restarts;
 pub use self::worker::run_worker;
 use self::worker::{Job, MAX_HOSTS, Seed, Worker};
 
 const RACKS: usize = 30;
 const VOLUME_BYTES: u64 = 50 << 30;
 const ADMINS: usize = 128;
+const ROLL_PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Measures the manager alone: how many commits it carries, and how long they wait when it is killed.
@@ -54,6 +56,9 @@ pub struct Arguments {
     /// embedded database, and is restarted.
     #[arg(long, value_name = "URL")]
     etcd: Vec<String>,
+    /// At the end, restart all servers with the manager, and then the racks one after another.
+    #[arg(long)]
+    restarts: bool,
 }
 
 /// What the stand-ins have seen.
@@ -81,7 +86,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     };
 
     println!("step      seconds  commits/s   p50 ms   p99 ms   max ms  loop's cores  all cores");
-    let servers = server::start_all(arguments.servers, &managers, &tally)?;
+    let restarts = Vec::from_iter((0..arguments.servers).map(|_| Arc::<Restarts>::default()));
+    let servers = server::start_all(&restarts, &managers, &tally)?;
     let hosts = Vec::from_iter((0..arguments.hosts).map(|host| {
         let names = (0..arguments.volumes_each).map(|index| format!("volume-{host}-{index}"));
         (rand::random(), names.collect())
@@ -123,7 +129,29 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     })?;
     wait_for("the cluster to be ok", || {
         Ok(admin.status()?.health == Health::Ok)
-    })
+    })?;
+    if !arguments.restarts {
+        return Ok(());
+    }
+
+    let await_servers = || {
+        wait_for("the servers to speak for their logs", || {
+            Ok(restarts.iter().all(|it| it.are_done()))
+        })
+    };
+    managers.kill_all_and_start_one()?;
+    restarts.iter().for_each(|it| it.order());
+    step("cut", &managers, &mut || await_servers())?;
+    step("after", &managers, wait)?;
+    step("roll", &managers, &mut || {
+        for rack in 0..RACKS {
+            let servers = restarts.iter().skip(rack).step_by(RACKS);
+            servers.for_each(|it| it.order());
+            thread::sleep(ROLL_PAUSE);
+        }
+        await_servers()
+    })?;
+    step("status", &managers, &mut || Ok(admin.status().map(drop)?))
 }
 
 fn wait_for(what: &str, is_done: impl FnMut() -> Result<bool>) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::TcpListener;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, RwLock};
 use std::thread;
 use std::time::Duration;
@@ -28,15 +29,32 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The newest record that any server has of each volume. One copy serves them all.
 type Records = Arc<RwLock<HashMap<VolumeId, Signed<Volume>>>>;
 
+/// How often a server has been told to restart, and after how many of those it has spoken for all its logs again.
+#[derive(Default)]
+pub(super) struct Restarts {
+    ordered: AtomicU32,
+    done: AtomicU32,
+}
+
+impl Restarts {
+    pub(super) fn order(&self) {
+        self.ordered.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn are_done(&self) -> bool {
+        self.done.load(Ordering::Relaxed) == self.ordered.load(Ordering::Relaxed)
+    }
+}
+
 /// Returns the servers' keys once all are up.
 pub(super) fn start_all(
-    count: usize,
+    restarts: &[Arc<Restarts>],
     managers: &Managers,
     tally: &SharedTally,
 ) -> Result<Vec<Seed>> {
     let (mut admin, records) = (managers.admin(), Records::default());
     let mut keys = Vec::new();
-    for index in 0..count {
+    for (index, own_restarts) in restarts.iter().cloned().enumerate() {
         let (key, listener) = (new_key(), TcpListener::bind("127.0.0.1:0")?);
         let (name, rack) = (format!("server-{index}"), format!("rack-{}", index % RACKS));
         admin.add_server(&name, key.public(), &rack)?;
@@ -44,19 +62,26 @@ pub(super) fn start_all(
         let address = listener.local_addr()?.to_string();
         let client = managers.client(key.clone()).with_timeout(CALL_TIMEOUT);
         let (kept, shown, own_key) = (records.clone(), records.clone(), key.clone());
-        spawn(tally, move |_| report_for_ever(client, address, &kept))?;
+        spawn(tally, move |_| {
+            report_for_ever(client, address, &kept, &own_restarts)
+        })?;
         spawn(tally, move |tally| {
             listen(&listener, &own_key, &shown, tally)
         })?;
         keys.push(key.seed());
     }
     wait_for("the servers to come up", || {
-        Ok(admin.status()?.servers.up as usize == count)
+        Ok(admin.status()?.servers.up as usize == restarts.len())
     })?;
     Ok(keys)
 }
 
-fn report_for_ever(mut manager: ManagerClient, address: String, records: &Records) -> Result<()> {
+fn report_for_ever(
+    mut manager: ManagerClient,
+    address: String,
+    records: &Records,
+    restarts: &Restarts,
+) -> Result<()> {
     let mut report = HeartbeatReport {
         address,
         usage: Usage {
@@ -69,9 +94,19 @@ fn report_for_ever(mut manager: ManagerClient, address: String, records: &Record
     };
     report.member.incarnation = Incarnation(rand::random());
     let (mut abridger, mut groups) = (Abridger::default(), BTreeSet::new());
-    let mut statuses = BTreeMap::new();
+    let mut statuses = BTreeMap::<_, VolumeStatus>::new();
+    // The logs for which it has yet to speak in this run.
+    let (mut run, mut mute) = (0, BTreeSet::new());
 
     loop {
+        if std::mem::replace(&mut run, restarts.ordered.load(Ordering::Relaxed)) != run {
+            manager.disconnect();
+            abridger = Abridger::default();
+            report.member.incarnation = Incarnation(rand::random());
+            report.member.is_admitted = false;
+            let logs = statuses.values_mut();
+            mute.extend(logs.filter_map(|it| it.log.take().map(|_| it.volume)));
+        }
         report.member.position += 1;
         let mut whole = report.clone();
         whole.member.volumes = statuses.values().cloned().collect();
@@ -90,10 +125,14 @@ fn report_for_ever(mut manager: ManagerClient, address: String, records: &Record
         report.enrolment = commands.enrolment.map(|it| *it).or(report.enrolment);
         groups.extend(commands.groups.iter().map(|it| it.claim().id));
         for volume in commands.volumes.iter().map(Signed::claim) {
+            mute.remove(&volume.id);
             match status(commands.server, &groups, volume) {
                 Some(status) => statuses.insert(volume.id, status),
                 None => statuses.remove(&volume.id),
             };
+        }
+        if report.member.is_admitted && mute.is_empty() {
+            restarts.done.store(run, Ordering::Relaxed);
         }
         let mut records = records.write().unwrap();
         for signed in &commands.volumes {

@@ -13,6 +13,7 @@ use crate::fleet::plan::{BLOCK_BYTES, Plan, client_name, volume_name};
 use crate::fleet::steps::{Start, sleep_until};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(600);
+const NOTICE_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The place of a volume's marker, which is beyond all that the load uses.
@@ -70,13 +71,23 @@ impl Client {
             .chain([plan.shared_volume(index)]);
         let disks = names.map(open).collect::<Result<Vec<_>, _>>()?;
         for (position, disk) in disks.iter().enumerate() {
-            let read = disk.volume.start(Request::Read {
+            let mut read = disk.volume.start(Request::Read {
                 offset: MARKER_OFFSET,
                 length: BLOCK_BYTES,
             });
-            let answer = read
-                .wait_for(deadline.saturating_duration_since(Instant::now()))
-                .ok();
+            let answer = loop {
+                match read.wait_for(NOTICE_INTERVAL) {
+                    Ok(answer) => break Some(answer),
+                    Err(_) if Instant::now() > deadline => break None,
+                    Err(pending) => read = pending,
+                }
+                let record = disk.volume.credentials().volume;
+                let (name, revision, is_fenced) =
+                    (&record.name, record.revision, record.log.is_fenced);
+                eprintln!(
+                    "client {index} waits for {name}: revision {revision}, fenced {is_fenced}"
+                );
+            };
             let reply = answer
                 .context("a volume does not answer\nhint: if a worker is out of descriptors, plan more --workers")??;
             if let Some(marker) = expected.filter(|_| position < plan.volumes_each) {

@@ -43,6 +43,8 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 /// Reads go to the blocks of so many earlier writes. So they are as skewed as the writes, and
 /// always find data.
 const REMEMBERED_WRITES: usize = 1024;
+/// The report tells of the opening only at the end, and only if no worker is stuck.
+const LONG_OPENING_SECONDS: u64 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The load. Every machine must be given the same.
@@ -503,6 +505,10 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
         .inspect(|(_, took)| stats.storm.record(*took))
         .map(|it| it.0)
         .collect();
+    let opened_s = started.elapsed().as_secs();
+    if opened_s >= LONG_OPENING_SECONDS {
+        eprintln!("worker {index}: every volume has answered after {opened_s} s");
+    }
     if load.fill {
         in_parallel(&clients, |client| {
             client.fill(BLOCK_BYTES << load.span_bits)
