@@ -1,5 +1,7 @@
 //! What each server can be promised, and how much of that the volumes' charges take.
 
+use std::collections::BTreeSet;
+
 use stonework_map::{ServerId, Share, Volume};
 use stonework_volume::quota_parts;
 
@@ -91,11 +93,17 @@ pub(crate) fn is_outgrown(registry: &Registry, server: ServerId) -> bool {
     is_full(registry, server) && is_undersized(registry, server)
 }
 
-/// Whether the volume needs more room to be written in full, and each of its groups has a full member.
-pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
+/// Whether the volume needs more room to be written in full, and each of its groups has one of the `full` servers.
+pub(crate) fn is_out_of_room(
+    registry: &Registry,
+    volume: &Volume,
+    full: &BTreeSet<ServerId>,
+) -> bool {
     let is_closed = |share: &Share| {
         members(registry.group(share.group))
-            .any(|it| is_binding(registry, it, Purpose::Need) && is_full(registry, it))
+            .any(|it| full.contains(&it) && is_binding(registry, it, Purpose::Need))
     };
-    quota_parts(volume) < full_need(volume) && volume.shares.iter().all(is_closed)
+    !full.is_empty()
+        && quota_parts(volume) < full_need(volume)
+        && volume.shares.iter().all(is_closed)
 }

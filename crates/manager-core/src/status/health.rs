@@ -183,7 +183,7 @@ impl<'a> HealthReport<'a> {
         let troubled_trash = names::list(troubled_trash.map(|id| &*self.registry.volumes[id].name));
         affected.retain(|&volume, _| !self.registry.is_deleted(volume));
         for (&volume, health) in &mut affected {
-            if quotas::is_out_of_room(self.registry, self.registry.volume(volume)) {
+            if quotas::is_out_of_room(self.registry, self.registry.volume(volume), &full) {
                 *health = Health::Unavailable;
             }
         }
