@@ -3,6 +3,7 @@
 //! Its decisions are the state machine of `stonework-manager-core`. `service` drives that over the
 //! network, and commits its changes to the `database` before any response that rests on them leaves.
 
+mod acceptor;
 mod api_calls;
 mod backup;
 mod callers;
@@ -10,6 +11,7 @@ mod config;
 mod database;
 mod idle_links;
 mod origin;
+mod request_line;
 mod service;
 mod steward_thread;
 mod vote_checkers;

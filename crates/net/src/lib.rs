@@ -49,7 +49,7 @@ pub use blocking::Connection;
 pub use deframer::Deframer;
 pub use error::{Dropped, Error};
 pub use link_table::LinkId;
-pub use links::{Event, Links};
+pub use links::{Arrival, Event, Links};
 pub use options::Options;
 pub use read_half::{ReadHalf, Scratch};
 pub use socket::raise_descriptor_limit;

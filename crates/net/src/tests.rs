@@ -581,3 +581,17 @@ fn a_server_whose_frames_are_costly_to_handle_gets_a_short_share() {
         seen += share;
     }
 }
+
+#[test]
+fn a_link_that_is_passed_on_keeps_the_frame_that_came_with_its_handshake() {
+    let mut pair = Pair::new();
+    pair.send(b"early", Bytes::new()).unwrap();
+    let (link, _) = pair.accepted();
+    let arrival = pair.server.pass_on(link).unwrap();
+    assert_eq!(pair.server.count(), 0);
+
+    pair.server = Links::new(pair.poll.registry(), &key(2), options()).unwrap();
+    pair.server.take_in(arrival).unwrap();
+    pair.run_until(|pair| frames(&pair.at_caller) == [&b"early"[..]]);
+    pair.assert_echoes();
+}
