@@ -41,6 +41,10 @@ impl Backlog {
         self.since = is_behind.then(|| self.since.unwrap_or(now));
     }
 
+    pub(crate) fn is_behind(&self) -> bool {
+        self.since.is_some()
+    }
+
     fn delay(&self, now: Instant) -> Duration {
         self.turn_time + self.since.map_or(Duration::ZERO, |since| now - since)
     }

@@ -22,10 +22,12 @@ use stonework_map::{
 use stonework_mutant::mutant;
 
 use crate::delays::Backlog;
+use crate::hashed_map::HashedMap;
 use crate::listing::Listing;
 use crate::long_polls::Link;
 use crate::names::UNNAMED;
 use crate::registry::{Intent, Registry, State, log_members, members};
+use crate::report_line;
 
 /// A server that has said nothing for this long is down. It is also the length of the grace period.
 pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(4);
@@ -40,6 +42,9 @@ const NODES_PER_SECOND: u64 = 400;
 
 /// A gap this long between two turns means that the manager was paused, and so heard nothing.
 const MIN_PAUSE: Duration = Duration::from_secs(2);
+
+/// A report and its answer take a few turns. What a turn takes beyond this does not count as a server's silence.
+const USUAL_TURN: Duration = Duration::from_millis(500);
 
 /// A new run, address or capacity is stored, which costs too much to be done at a liar's pace.
 const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,7 +73,10 @@ pub(crate) struct ServerLiveness {
     link: Option<Link>,
     /// The last link on which an unknown run has reported.
     challenged_link: Option<Link>,
+    /// From when its silence counts, if it has reported.
     reported_at: Option<Instant>,
+    /// Whether one of its reports has had to wait, before any had been taken.
+    has_waited: bool,
     /// Its last report was made after this moment, since the report followed a response that was
     /// sent then.
     spoke_after: Option<Instant>,
@@ -117,6 +125,7 @@ impl ServerLiveness {
             link: None,
             challenged_link: None,
             reported_at: None,
+            has_waited: false,
             spoke_after: None,
             changed_at: None,
             addresses_paid_until: now,
@@ -222,7 +231,7 @@ impl ServerLiveness {
 }
 
 pub(crate) struct Liveness {
-    servers: BTreeMap<ServerId, ServerLiveness>,
+    servers: HashedMap<ServerId, ServerLiveness>,
     /// A member is *whole* in a volume if it lacks nothing of this revision or a later one. It cannot
     /// be the newest, which no member has caught up with while a holder commits or a shared log is closed
     /// again and again. So it rises only at a check, and when a member may have missed writes.
@@ -284,6 +293,24 @@ impl Liveness {
             self.grace_period_end = self.grace_period_end.max(now + MAX_SILENCE);
         }
         self.now = now;
+    }
+
+    /// The driver's last turn has taken so long.
+    pub(crate) fn note_turn(&mut self, time: Duration) {
+        self.backlog.turn_time = time;
+        if time > USUAL_TURN && !mutant!(long_turns_silence_servers) {
+            let excess = time - USUAL_TURN;
+            (self.servers).change_each(|it| it.reported_at = it.reported_at.map(|at| at + excess));
+        }
+    }
+
+    /// The server's report [waits](crate::report_line) for the manager, so the server is not silent, and need not be replaced.
+    pub(crate) fn note_waiting_report(&mut self, id: ServerId) {
+        mutant!(waiting_is_silence => return);
+        let (now, server) = (self.now, self.server_mut(id));
+        server.down_since = now + report_line::MAX_WAIT;
+        server.has_waited |= !server.has_reported();
+        server.reported_at = server.reported_at.map(|_| now + report_line::MAX_WAIT);
     }
 
     /// Prolongs the first grace period, if the last leader may have been silent for only `takeover`.
@@ -599,7 +626,7 @@ impl Liveness {
     }
 
     pub(crate) fn forget_complaints(&mut self, host: &PublicKey) {
-        (self.servers.values_mut()).for_each(|it| _ = it.slow_for.remove(host));
+        (self.servers).change_each(|it| _ = it.slow_for.remove(host));
     }
 
     /// See [`ServerLiveness::has_its_records`].
@@ -769,6 +796,10 @@ impl Liveness {
             self.note_return_to(state, &state.volumes_on(id));
         }
         let now = self.now;
+        // Others are likely to be waiting still. Each server can prolong the grace period only once.
+        if std::mem::take(&mut self.server_mut(id).has_waited) && self.is_in_grace_period() {
+            self.grace_period_end = self.grace_period_end.max(now + MAX_SILENCE);
+        }
         let server = self.server_mut(id);
         let was_ahead_in = std::mem::replace(&mut server.ahead_in, listing.ahead_in);
         if let Some(dropped) = &report.dropped_volumes {
@@ -818,18 +849,16 @@ impl Liveness {
         if self.is_in_grace_period() {
             return;
         }
-        for (id, server) in &mut self.servers {
-            if server.is_up()
-                && server
-                    .reported_at
-                    .is_some_and(|reported_at| reported_at + MAX_SILENCE <= self.now)
-            {
-                tracing::warn!(
-                    server = state.servers[id].name,
-                    "a server is down: it has stopped reporting"
-                );
-                server.go_down(self.now);
-            }
+        let is_silent = |&id: &ServerId| {
+            self[id].is_up()
+                && (self[id].reported_at).is_some_and(|at| at + MAX_SILENCE <= self.now)
+        };
+        for id in Vec::from_iter(self.servers().filter(is_silent)) {
+            tracing::warn!(
+                server = state.servers[&id].name,
+                "a server is down: it has stopped reporting"
+            );
+            self.mark_down(id);
         }
     }
 

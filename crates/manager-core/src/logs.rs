@@ -427,7 +427,7 @@ impl LogPlacer<'_> {
     }
 
     /// The part of that which is quick to tell: whether enough of the volume's present servers are up.
-    fn can_be_left(&self, volume: &Volume) -> bool {
+    pub(crate) fn can_be_left(&self, volume: &Volume) -> bool {
         let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
         log_members(volume).filter(is_up).count() >= self.proposal_quorum(volume)
             && (volume.is_idle() || self.can_store(volume))

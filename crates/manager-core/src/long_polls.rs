@@ -109,7 +109,8 @@ impl<T> LongPolls<T> {
         std::mem::take(&mut self.responses)
     }
 
-    fn release(&mut self, link: Link) -> Option<T> {
+    /// Removes the link's request. The caller must hold it again or respond to it.
+    pub(crate) fn release(&mut self, link: Link) -> Option<T> {
         let (due, request) = self.held.remove(&link)?;
         self.deadlines.remove(&(due, link));
         Some(request)

@@ -83,6 +83,13 @@ const MAX_FLATTENINGS: usize = 4;
 /// A flattening that has come no further, for lack of room or of servers, is tried again after this long.
 const FLATTENING_PAUSE: Duration = Duration::from_secs(5);
 
+/// While the manager is behind, a tick reviews so many times fewer volumes. A fleet's reviews could otherwise take as long
+/// as the time between two ticks, and fill every turn.
+const FEWER_REVIEWS_WHEN_BEHIND: usize = 4;
+
+/// A look for litter is half of a review's cost. So if the volumes are reviewed in turn, only one review in so many has it.
+const REVIEWS_PER_LOOK_FOR_LITTER: u64 = 4;
+
 /// What the manager demands of a volume, and why.
 struct Need {
     reason: Reason,
@@ -155,6 +162,7 @@ struct Watch {
     stalls: u32,
     /// Since when a member has said that the holder stores more than its quota.
     littered_since: Option<Instant>,
+    reviews: u64,
     /// When trouble last led to a demand.
     demanded_at: Option<Instant>,
     /// How many of its logs in a row have soon had a mute member.
@@ -221,6 +229,10 @@ pub(crate) struct Upkeep {
     all_rota: Rota,
     awaited: BTreeSet<VolumeId>,
     awaited_rota: Rota,
+    /// The volumes that have sharers' logs. Their guests wait for the steward after any trouble, so they have a rota of
+    /// their own.
+    shared: BTreeSet<VolumeId>,
+    shared_rota: Rota,
     /// The volume whose close began last.
     last_settled: VolumeId,
     /// The epochs that each volume named when it was last looked at, and the first revision seen with them.
@@ -230,7 +242,8 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub(crate) fn new(settings: &Settings) -> Self {
+    pub(crate) fn new(settings: &Settings, registry: &Registry) -> Self {
+        let is_shared = |&id: &VolumeId| has_sharers_log(registry.volume(id));
         Self {
             holder_grace: settings.holder_grace,
             watches: BTreeMap::new(),
@@ -244,6 +257,10 @@ impl Upkeep {
             all_rota: Rota::default(),
             awaited_rota: Rota::default(),
             awaited: BTreeSet::new(),
+            shared: (registry.kept_volumes().iter().copied())
+                .filter(is_shared)
+                .collect(),
+            shared_rota: Rota::default(),
             last_settled: VolumeId::default(),
             answered_at: BTreeMap::new(),
             inherited_at: BTreeMap::new(),
@@ -252,17 +269,25 @@ impl Upkeep {
 
     /// Has the next few volumes reviewed in this turn, and those that are awaited.
     pub(crate) fn review_more(&mut self, registry: &Registry, liveness: &Liveness) {
+        let fewer = self.reviews_per_tick.div_ceil(FEWER_REVIEWS_WHEN_BEHIND);
+        let count = match liveness.backlog.is_behind() && !mutant!(reviews_fill_turns) {
+            true => fewer,
+            false => self.reviews_per_tick,
+        };
         (self.retirements).tick(liveness.now(), registry.servers.len());
         self.awaited.extend(self.exposures.take_due(liveness.now()));
-        let next = (self.all_rota).next(registry.kept_volumes(), self.reviews_per_tick);
+        let next = (self.all_rota).next(registry.kept_volumes(), count);
         self.due.extend(next);
         for (&server, entry) in registry.servers.iter() {
             if !liveness.is_probably_up(server) || entry.intent != Intent::Keep {
                 self.attend_to(registry.logs_on(server).volumes.iter().copied());
             }
         }
-        let awaited = (self.awaited_rota).next(&self.awaited, self.reviews_per_tick);
+        let awaited = (self.awaited_rota).next(&self.awaited, count);
         self.due.extend(awaited);
+        if !mutant!(sharers_wait_their_turn) {
+            self.due.extend(self.shared_rota.next(&self.shared, fewer));
+        }
         self.review_soon();
     }
 
@@ -322,6 +347,10 @@ impl Upkeep {
         if old.log.id != new.log.id {
             self.retirements.handle_met(new.id, now);
         }
+        match has_sharers_log(new) {
+            true => self.shared.insert(new.id),
+            false => self.shared.remove(&new.id),
+        };
         if new.is_deleted {
             self.retirements.forget(new.id);
             self.answered_at.remove(&new.id);
@@ -581,6 +610,10 @@ impl Upkeep {
             return (placer.can_be_replaced(volume)).then_some(Need { reason, remedy });
         }
 
+        // The search for a remedy is costly, and in an outage none could be applied.
+        if !placer.can_be_left(volume) {
+            return None;
+        }
         let need = self.trouble(placer, volume)?;
         let watch = self.watch(id);
         let age = watch.demanded_at.map_or(Duration::MAX, |at| now - at);
@@ -776,10 +809,15 @@ impl Upkeep {
         // A manager that has just started or woken has not given the holder its chance.
         let is_excused = placer.liveness.is_in_grace_period() || !placer.can_be_closed(volume);
         let is_owing = owes_commit(registry, id);
-        let is_littered = quotas::is_littered(registry, placer.liveness, volume);
+        let are_in_turn = registry.kept_volumes().len() > self.reviews_per_tick;
 
         let grace = self.holder_grace;
         let watch = self.watch(id);
+        watch.reviews += 1;
+        let is_drawn =
+            (id.0.wrapping_add(watch.reviews)).is_multiple_of(REVIEWS_PER_LOOK_FOR_LITTER);
+        let is_littered = (!are_in_turn || is_drawn || watch.littered_since.is_some())
+            && quotas::is_littered(registry, placer.liveness, volume);
         let excused = (watch.clock).take_excused(registry, placer.liveness, volume, is_in_touch);
         watch.put_off_deadlines(excused);
         let is_silent = !is_in_touch && !is_excused;
@@ -847,6 +885,10 @@ fn candidate(placer: LogPlacer, watchers: &Watchers, id: VolumeId) -> Candidate 
         host: volume.user.map(|it| it.key),
         is_in_touch: (placer.registry.holder(id)).is_some_and(|it| watchers.is_up(it, now)),
     }
+}
+
+fn has_sharers_log(volume: &Volume) -> bool {
+    volume.log.sharing.is_some() && !volume.is_deleted
 }
 
 fn has_demand(registry: &Registry, id: VolumeId) -> bool {

@@ -9,6 +9,7 @@
 //! | [`Registry`] | all that has been decided, and the key that signs it | yes |
 //! | [`Liveness`], [`Watchers`] | which servers and nodes are up, and what they last said; the time | no |
 //! | [`Releases`] | which release each node runs | no |
+//! | [`ReportLine`] | the whole reports that wait for a later turn | no |
 //! | [`Listings`] | the reports of which only some pages have come | no |
 //! | [`Heartbeats`] | what each server has yet to be told | no |
 //! | [`Records`] | the petitions that wait, and the proposals that are on their way | no |
@@ -40,7 +41,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Reply, Request, Response};
-use stonework_control::{AttachmentId, DatabaseSpace, Overview, Refusal, RefusalKind, Role};
+use stonework_control::{
+    AttachmentId, DatabaseSpace, HeartbeatReport, Overview, Refusal, RefusalKind, Role,
+};
 use stonework_map::{GoodSignatures, Incarnation, NodeKey, PinId, PublicKey, ServerId, VolumeId};
 
 pub use self::interventions::Intervention;
@@ -59,6 +62,7 @@ use crate::records::{Parts, Records, Sender, Stale, Ticket};
 use crate::recovery::Recovery;
 use crate::registry::{Principal, Registry, State};
 use crate::releases::Releases;
+use crate::report_line::ReportLine;
 use crate::requests::{keys, maintenance};
 use crate::rights::Rights;
 use crate::rows::Change;
@@ -80,6 +84,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A request whose response waits for news, or for its time.
 enum Held {
     Heartbeat(ServerId),
+    /// One that stands in the [`ReportLine`].
+    Report(PublicKey, Box<HeartbeatReport>),
     Watch(String),
     /// One that depends on who is up or on what they hold, before the servers have had time to
     /// report. Or a petition to close a shared log that has only just been made.
@@ -126,6 +132,7 @@ pub struct Manager {
     liveness: Liveness,
     watchers: Watchers,
     releases: Releases,
+    report_line: ReportLine,
     listings: Listings,
     heartbeats: Heartbeats,
     records: Records,
@@ -171,12 +178,13 @@ impl Manager {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
             releases: Releases::new(&registry),
+            report_line: ReportLine::new(&settings),
             listings: Listings::default(),
             heartbeats: Heartbeats::new(&settings, now),
             records: Records::default(),
             vote_checks: VoteChecks::default(),
             quotas: Quotas::new(&registry),
-            upkeep: Upkeep::new(&settings),
+            upkeep: Upkeep::new(&settings, &registry),
             snapshot_sets: SnapshotSets::default(),
             overviews: Overviews::new(&settings),
             planner: Planner::new(settings, now),
@@ -228,7 +236,7 @@ impl Manager {
 
     /// Says how long the driver's last turn took, for which all that arrived meanwhile has had to wait.
     pub fn set_turn_time(&mut self, time: Duration) {
-        self.liveness.backlog.turn_time = time;
+        self.liveness.note_turn(time);
     }
 
     /// Whether the link has a request that has had no response yet. It may not send another.
@@ -242,6 +250,13 @@ impl Manager {
     pub fn handle_request(&mut self, link: Link, key: PublicKey, request: Request, now: Instant) {
         self.liveness.set_time(now);
         self.polls.handle_request(link);
+        match request {
+            Request::Heartbeat(report) => self.offer_report(link, key, report),
+            request => self.take_request(link, key, request),
+        }
+    }
+
+    fn take_request(&mut self, link: Link, key: PublicKey, request: Request) {
         if let Some(response) = self.route(link, key, request).transpose() {
             self.polls.respond(link, response);
         }
@@ -253,8 +268,10 @@ impl Manager {
         self.liveness.set_time(now);
         self.rights.forget(link);
         self.releases.handle_link_down(link);
-        if let Some(Held::Record(volume, _)) = self.polls.handle_link_down(link) {
-            self.records.withdraw(volume, Sender::Link(link));
+        match self.polls.handle_link_down(link) {
+            Some(Held::Record(volume, _)) => _ = self.records.withdraw(volume, Sender::Link(link)),
+            Some(Held::Report(..)) => self.report_line.leave(link),
+            _ => {}
         }
         match self.registry.principal(&key) {
             Some(&Principal::Server(server)) => {
@@ -355,11 +372,12 @@ impl Manager {
     pub fn advance(&mut self, now: Instant) {
         self.liveness.set_time(now);
         self.records.begin_turn();
+        self.take_waiting_reports();
         let is_tick = self.tick_at <= now;
         if is_tick {
             self.tick();
         }
-        if self.planner.is_due(now, is_tick) {
+        if (self.planner).is_due(now, is_tick, !self.report_line.is_empty()) {
             self.plan();
         }
 
@@ -368,6 +386,7 @@ impl Manager {
         while let Some((link, held)) = self.polls.take_due(now) {
             let response = match held {
                 Held::Heartbeat(server) => self.respond_to_report(server, link),
+                Held::Report(..) => self.refuse_waiting_report(link),
                 Held::Watch(node) => self.respond_to_watch(&node),
                 Held::Record(volume, awaited) => self.respond_after_record(link, volume, awaited),
                 Held::Votes(_, volume, awaited) => {
@@ -390,13 +409,15 @@ impl Manager {
             self.polls.respond(link, response);
         }
         (self.liveness.backlog).end_turn(self.records.has_line(), now);
+        self.report_line.end_turn();
     }
 
     // Outputs.
 
     /// When to call [`Manager::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Instant {
-        let next_turn = self.records.needs_turn().then(|| self.liveness.now());
+        let has_work = self.records.needs_turn() || !self.report_line.is_empty();
+        let next_turn = has_work.then(|| self.liveness.now());
         [
             self.polls.next_deadline(),
             self.planner.plan_at(),

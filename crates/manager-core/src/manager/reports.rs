@@ -1,6 +1,6 @@
 //! Passes a server's report through the parts that go by it, and gathers their commands for the response.
 
-use stonework_control::message::{Reply, Response};
+use stonework_control::message::{Reply, Request, Response};
 use stonework_control::{HeartbeatReport, Refusal, RefusalKind};
 use stonework_map::{MemberReport, PublicKey, ServerId};
 
@@ -10,6 +10,7 @@ use crate::heartbeats::{self};
 use crate::listing::Listing;
 use crate::long_polls::Link;
 use crate::registry::{Capacity, Principal, RecordRef};
+use crate::report_line;
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
 const MAX_SLOTS: u64 = 1 << 36;
@@ -19,6 +20,60 @@ impl Manager {
     pub(super) fn takes_changes(&self, link: Link, key: &PublicKey) -> bool {
         let principal = self.registry.principal(key);
         matches!(principal, Some(&Principal::Server(it)) if self.liveness[it].takes_changes(link))
+    }
+
+    /// Takes the report, or has it wait in the line.
+    pub(super) fn offer_report(
+        &mut self,
+        link: Link,
+        key: PublicKey,
+        report: Box<HeartbeatReport>,
+    ) {
+        match self.registry.principal(&key) {
+            Some(&Principal::Server(server))
+                if report.dropped_volumes.is_none() && self.report_line.is_in_the_way() =>
+            {
+                // A report that is wanted twice need not wait twice.
+                if let Err(refusal) = self.check_run_is_alive(link, server, &report.member) {
+                    return self.polls.respond(link, Err(refusal));
+                }
+                let now = self.liveness.now();
+                if let Some(earlier) = self.report_line.join(server, link) {
+                    self.polls.expedite(earlier, now);
+                }
+                self.liveness.note_waiting_report(server);
+                (self.polls).hold(link, now + report_line::MAX_WAIT, Held::Report(key, report));
+            }
+            _ => self.take_report(link, key, report),
+        }
+    }
+
+    fn take_report(&mut self, link: Link, key: PublicKey, report: Box<HeartbeatReport>) {
+        let is_whole = report.dropped_volumes.is_none();
+        let (volumes, rows) = (
+            report.member.volumes.len(),
+            self.registry.count_changed_volumes(),
+        );
+        self.take_request(link, key, Request::Heartbeat(report));
+        if is_whole {
+            let rows = self.registry.count_changed_volumes() - rows;
+            self.report_line.charge(volumes, rows);
+        }
+    }
+
+    pub(super) fn take_waiting_reports(&mut self) {
+        while let Some(link) = self.report_line.next() {
+            let Some(Held::Report(key, report)) = self.polls.release(link) else {
+                unreachable!("a report leaves the line when it is no longer held");
+            };
+            self.take_report(link, key, report);
+        }
+    }
+
+    pub(super) fn refuse_waiting_report(&mut self, link: Link) -> Response {
+        self.report_line.leave(link);
+        let message = "the manager is busy with other servers' first reports";
+        Err(Refusal::new(RefusalKind::Unavailable, message))
     }
 
     /// Holds the report, unless it is refused.
@@ -74,7 +129,10 @@ impl Manager {
         );
         if has_restarted || has_been_away {
             self.liveness.note_return(server);
-            self.registry.note_absence(server);
+            // The admission of a restarted server has done that.
+            if !has_restarted {
+                self.registry.note_absence(server);
+            }
             for volume in self.registry.volumes_on(server) {
                 self.liveness.require(self.registry.volume(volume));
             }

@@ -73,9 +73,10 @@ impl Planner {
         self.plan_at
     }
 
-    pub(crate) fn is_due(&self, now: Instant, is_tick: bool) -> bool {
+    /// While servers' reports wait, each turn brings news, and more is sure to come. So only the routine plans are made.
+    pub(crate) fn is_due(&self, now: Instant, is_tick: bool, do_reports_wait: bool) -> bool {
         let is_old = |at| at + self.plan_delay * DELAYS_PER_PLAN <= now;
-        self.plan_at.is_some_and(|due| due <= now)
+        !do_reports_wait && self.plan_at.is_some_and(|due| due <= now)
             || is_tick && (self.plan_delay == PLAN_DELAY || self.planned_at.is_none_or(is_old))
     }
 

@@ -54,7 +54,7 @@ impl Registry {
     /// How many of the admins' changes have ever been applied, which is the number of the next. Each
     /// term makes it leap over the numbers that may have been lost.
     pub(crate) fn count_applied(&self) -> u64 {
-        let last = self.state.idempotency_keys.last_key_value();
+        let last = self.state.idempotency_keys.iter().next_back();
         let next = last.map_or(0, |(last, _)| last + 1);
         next.max(self.state.meta.first_number)
     }

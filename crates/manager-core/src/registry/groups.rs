@@ -15,10 +15,9 @@ impl Registry {
         &self.group_volumes[&group]
     }
 
-    /// Each group with its volumes, which is quicker than looking them up one by one.
+    /// Each group with its volumes.
     pub(crate) fn groups_with_volumes(&self) -> impl Iterator<Item = (&Group, &GroupVolumes)> {
-        let groups = self.state.groups.values().map(|record| &***record);
-        (groups.zip(self.group_volumes.values())).filter(|(it, _)| !self.is_retired(it.id))
+        (self.all_groups()).map(|it| (it, self.volumes_in(it.id)))
     }
 
     /// The deleted volumes whose records the server is to [keep](crate::deletions).

@@ -44,6 +44,7 @@ mod volumes;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Deref;
 
+use rustc_hash::FxHashMap;
 use stonework_control::{AttachmentId, Refusal, RefusalKind, Role};
 use stonework_ledger::BarrierBook;
 use stonework_map::{
@@ -119,10 +120,10 @@ pub struct Registry {
     unchecked: BTreeSet<VolumeId>,
     /// The volumes whose epochs of grants may be older than this term.
     inherited_epochs: BTreeSet<VolumeId>,
-    group_volumes: BTreeMap<GroupId, GroupVolumes>,
+    group_volumes: FxHashMap<GroupId, GroupVolumes>,
     group_changes: GroupChanges,
-    server_logs: BTreeMap<ServerId, ServerLogs>,
-    volume_attachments: BTreeMap<VolumeId, VolumeAttachments>,
+    server_logs: FxHashMap<ServerId, ServerLogs>,
+    volume_attachments: FxHashMap<VolumeId, VolumeAttachments>,
     /// It has an entry for every node.
     node_attachments: BTreeMap<String, BTreeSet<AttachmentId>>,
     applied_requests: BTreeSet<u128>,
@@ -148,8 +149,8 @@ pub struct Registry {
     /// See [`Self::set_entropy`].
     entropy: [u8; 32],
     /// The volumes whose readers have asked for a barrier in this term.
-    barrier_books: BTreeMap<VolumeId, BarrierBook>,
-    repair_books: BTreeMap<VolumeId, repairs::RepairBook>,
+    barrier_books: FxHashMap<VolumeId, BarrierBook>,
+    repair_books: FxHashMap<VolumeId, repairs::RepairBook>,
 }
 
 /// There is no `DerefMut`, so the tables can be read from outside and cannot be changed.
@@ -205,8 +206,8 @@ impl Registry {
                 .map(|&id| (id, GroupVolumes::default()))
                 .collect(),
             group_changes: GroupChanges::default(),
-            server_logs: BTreeMap::new(),
-            volume_attachments: BTreeMap::new(),
+            server_logs: FxHashMap::default(),
+            volume_attachments: FxHashMap::default(),
             node_attachments: (state.nodes.keys())
                 .map(|name| (name.clone(), BTreeSet::new()))
                 .collect(),
@@ -223,8 +224,8 @@ impl Registry {
             agreeing_servers: BTreeSet::new(),
             strays: BTreeMap::new(),
             grown: BTreeSet::new(),
-            barrier_books: BTreeMap::new(),
-            repair_books: BTreeMap::new(),
+            barrier_books: FxHashMap::default(),
+            repair_books: FxHashMap::default(),
             unsaved_standings: BTreeSet::new(),
             state,
             key,

@@ -10,6 +10,7 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 use std::io;
 use std::ops::{Deref, RangeInclusive};
 
@@ -28,6 +29,7 @@ use super::FormatState;
 use super::checksum::{self, Checksum};
 use crate::audit::UnloggedAct;
 use crate::domains;
+use crate::hashed_map::HashedMap;
 use crate::names::UNNAMED;
 use crate::rows::{Change, LoadError, Row};
 
@@ -541,12 +543,12 @@ thread_local! {
 /// A map that cannot be changed without the change being noted.
 pub(crate) struct Table<K, V> {
     tag: u8,
-    entries: BTreeMap<K, V>,
+    entries: HashedMap<K, V>,
     dirty: BTreeSet<K>,
 }
 
 impl<K, V> Deref for Table<K, V> {
-    type Target = BTreeMap<K, V>;
+    type Target = HashedMap<K, V>;
 
     fn deref(&self) -> &Self::Target {
         LOOKUPS.with(|it| it.update(|count| count.wrapping_add(1)));
@@ -554,8 +556,10 @@ impl<K, V> Deref for Table<K, V> {
     }
 }
 
-impl<K: Ord + Clone + BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
-    Table<K, V>
+impl<
+    K: Ord + Hash + Clone + BorshSerialize + BorshDeserialize,
+    V: BorshSerialize + BorshDeserialize,
+> Table<K, V>
 {
     fn load(tag: u8, rows: &[Row]) -> Result<Self, LoadError> {
         let entries = rows
@@ -771,6 +775,11 @@ impl State {
         }
         self.checksum.cover(&mut changes);
         changes
+    }
+
+    /// How many volumes' entries are among those.
+    pub(crate) fn count_changed_volumes(&self) -> usize {
+        self.volumes.dirty.len()
     }
 
     /// Whether the changes are to volumes' entries alone. Those of an admin include an idempotency key.

@@ -51,6 +51,7 @@ mod regrouping;
 mod renaming;
 mod repairs;
 mod repeats;
+mod report_line;
 mod report_pages;
 mod reports;
 mod restores;

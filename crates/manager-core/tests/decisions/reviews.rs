@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stonework_control::Role;
 use stonework_control::message::AdminRequest;
+use stonework_volume::Request;
 
 use crate::world::*;
 
@@ -99,4 +100,42 @@ fn a_server_that_reaches_a_new_manager_late_among_thousands_of_hosts_keeps_its_l
     assert_eq!(world.record("v").log.id, log);
     world.run(10 * SECOND);
     assert!(!world.log_of("v").contains(&late));
+}
+
+/// No sharer asks for this close. Of several tries, at most one can meet the volume's turn by luck.
+#[test]
+fn an_old_shared_log_does_not_wait_for_its_turn() {
+    let mut world = crowded();
+    world.create("shared", 4 * MIB).unwrap();
+    world.share(B, "shared");
+    for byte in 1..4 {
+        let data = vec![byte; 4096].into();
+        let write = world.request(B, "shared", Request::Write { offset: 0, data });
+        world.wait_for(write).unwrap();
+        let log = world.record("shared").log.id;
+        world.run(35 * SECOND);
+        assert!(
+            world.record("shared").log.id != log,
+            "a promise is broken: Stall: a shared log waits for its turn"
+        );
+    }
+}
+
+#[test]
+fn a_manager_that_is_behind_reviews_fewer_volumes() {
+    let mut world = World::with_reviews(6, 1 << 20, 1 << 30, 64);
+    for index in 0..128 {
+        world.create(&format!("idle-{index}"), MIB).unwrap();
+    }
+    let [calm, behind] = [Duration::ZERO, SECOND / 5].map(|turn_time| {
+        world.manager.set_turn_time(turn_time);
+        world.run(10 * SECOND);
+        world.manager.take_lookups();
+        world.run(10 * SECOND);
+        world.manager.take_lookups()
+    });
+    assert!(
+        behind < calm * 3 / 4,
+        "a promise is broken: Stall: {behind} lookups while it is behind, and {calm} otherwise"
+    );
 }
