@@ -108,6 +108,8 @@ fn an_old_shared_log_does_not_wait_for_its_turn() {
     let mut world = crowded();
     world.create("shared", 4 * MIB).unwrap();
     world.share(B, "shared");
+    // All the volumes in its logs are then awaited.
+    world.kill(5);
     for byte in 1..4 {
         let data = vec![byte; 4096].into();
         let write = world.request(B, "shared", Request::Write { offset: 0, data });
