@@ -547,6 +547,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3780](3780-the-fuzz-test-of-tls-failed-by-chance.md) | The fuzz test of TLS failed by chance |
 | [3781](3781-a-fuzz-target-for-the-records-of-links.md) | A fuzz target for the records of links |
 | [3800](3800-the-full-counts-again.md) | The full counts again |
+| [3801](3801-the-managers-turns-in-a-fleet.md) | The manager's turns in a fleet |
 | [3820](3820-a-quiet-volume-passes-the-streams.md) | A quiet volume passes the streams |
 | [3821](3821-a-probe-of-two-bytes.md) | A probe of two bytes, and a trim that still fails |
 | [3822](3822-what-a-providers-reads-wait-for.md) | What a provider's reads wait for |
