@@ -282,6 +282,8 @@ async def run(history, attachments, patience, connections=1, resends=None, **set
         tasks = [asyncio.create_task(guest.load(stop, **settings)) for guest in guests]
         print("running", flush=True)
         await stop.wait()
+        # A story may tell a load to stop twice. The second signal would kill one that is just exiting, and has no handler any more.
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
         has_ended = await wait_while_answered(tasks, patience)
         for task in tasks:
             task.result() if task.done() else task.cancel()
