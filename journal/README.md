@@ -546,6 +546,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3760](3760-a-twin-that-is-paused-before-its-claim.md) | A twin that is paused before its claim is the later process |
 | [3780](3780-the-fuzz-test-of-tls-failed-by-chance.md) | The fuzz test of TLS failed by chance |
 | [3781](3781-a-fuzz-target-for-the-records-of-links.md) | A fuzz target for the records of links |
+| [3782](3782-a-search-for-other-tests-that-fail-by-chance.md) | A search for other tests that fail by chance |
 | [3800](3800-the-full-counts-again.md) | The full counts again |
 | [3801](3801-the-managers-turns-in-a-fleet.md) | The manager's turns in a fleet |
 | [3820](3820-a-quiet-volume-passes-the-streams.md) | A quiet volume passes the streams |
