@@ -552,6 +552,9 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3820](3820-a-quiet-volume-passes-the-streams.md) | A quiet volume passes the streams |
 | [3821](3821-a-probe-of-two-bytes.md) | A probe of two bytes, and a trim that still fails |
 | [3822](3822-what-a-providers-reads-wait-for.md) | What a provider's reads wait for |
+| [3840](3840-the-figures-of-0-3-0.md) | The figures of 0.3.0, and a floor beside them |
+| [3841](3841-vitastor-in-turns-with-0-3.md) | Vitastor in turns with 0.3 |
+| [3842](3842-every-interface-at-two-codes.md) | Every interface, at two codes |
 | [3860](3860-the-promises-of-0-3-0.md) | The promises of 0.3.0, and what a fleet's timer does to one |
 | [3861](3861-what-had-decayed-in-the-check-of-the-promises.md) | What had decayed in the check of the promises |
 | [3880](3880-a-slip-in-a-schedule-pruned-the-back-ups.md) | A slip in a schedule would have pruned the back-ups |
