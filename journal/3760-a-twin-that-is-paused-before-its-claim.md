@@ -34,3 +34,9 @@ It has [let no guest in](1900-a-claim-before-the-first-guest.md) by then, so it 
 
 `late_open.py lost` and `restore_before_a_close.py` paused a gateway at the same uncertain moment, and now wait in the same way.
 `paused_before_its_claim.py` plays the other order on purpose. It now also demands that only one of the two processes serves the volume.
+
+## Are there more of its kind?
+
+The rig polls every 50 ms, so a script that acts too early usually acts late enough. For one experiment it polled a log every 0.3 ms, and a command every 5 ms.
+The old script then failed in 2 of 3 plays, with CI's message, and through no relay. The 280 cases that may wait in that way and take under 100 s all passed, on 92f466b6.
+That finds more than repeating does, so try it first on a script that has failed once.
