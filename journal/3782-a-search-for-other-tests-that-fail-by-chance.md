@@ -23,4 +23,7 @@ The machine had 32 cores and a load between 90 and 600. Most clusters were in me
 
 Both failures were `a_clone_goes_straight_to_the_manager_that_has_answered_last`, in 9 runs. It expected the standby to be asked exactly once, but a client passes over a manager whose handshake takes 250 ms. The test now excuses only a call that took that long, and has passed 50 times.
 
-This would have found a test that fails one time in four, as `tls` did, only if it ran often enough: the slow ones ran a few times. It says little of races that need an idle machine.
+In 414 later runs of the manager's and the fleet's tests, `attaches_and_placement_are_measured` once found 26 groups in place of 24. Its twelve servers had 2 GiB each, and with less than 24 GiB free the first to start claim more than the others.
+With 16 GiB free it failed in 1 of 4 runs. They have 1 GiB each now, so the test needs 13 GiB free.
+
+The slow tests ran only a few times, so a rare failure of theirs may have been missed. And a busy machine says little of races that need an idle one.

@@ -127,7 +127,8 @@ fn a_run_finds_the_markers_of_an_earlier_one_after_all_nodes_were_killed() {
 #[test]
 fn attaches_and_placement_are_measured() {
     // Placement follows capacity, and a machine's first server has all its disk until the second has started.
-    let fleet = Fleet::up("--servers 12 --clients 4 --near 50 --capacity-gib 2");
+    // So the capacities are equal only while the disk has room for all twelve.
+    let fleet = Fleet::up("--servers 12 --clients 4 --near 50 --capacity-gib 1");
     assert!(
         fleet
             .passes("attach --plan plan.toml --count 8")
