@@ -557,6 +557,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3842](3842-every-interface-at-two-codes.md) | Every interface, at two codes |
 | [3860](3860-the-promises-of-0-3-0.md) | The promises of 0.3.0, and what a fleet's timer does to one |
 | [3861](3861-what-had-decayed-in-the-check-of-the-promises.md) | What had decayed in the check of the promises |
+| [3862](3862-the-promises-on-the-last-build.md) | The promises on the last build |
 | [3880](3880-a-slip-in-a-schedule-pruned-the-back-ups.md) | A slip in a schedule would have pruned the back-ups |
 | [3881](3881-a-newcomer-follows-the-manual.md) | A newcomer follows the manual |
 | [3882](3882-the-package-and-its-units.md) | The package and its units, without systemd |
