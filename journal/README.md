@@ -563,3 +563,4 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3882](3882-the-package-and-its-units.md) | The package and its units, without systemd |
 | [3883](3883-where-a-back-ups-cpu-goes.md) | Where a back-up's CPU goes |
 | [3900](3900-the-labs-checks-on-the-last-build.md) | The lab's checks on the last build |
+| [3920](3920-what-the-quiet-volumes-gain-costs.md) | What the quiet volume's gain costs busy ones |
