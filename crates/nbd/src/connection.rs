@@ -337,6 +337,11 @@ impl Connection {
         }
     }
 
+    /// How many bytes of the next reply have been [sent ahead](Self::send_byte_ahead).
+    pub fn ahead_bytes(&self) -> usize {
+        self.output.ahead_bytes
+    }
+
     /// The bytes that wait to be sent.
     pub fn output_bytes(&self) -> usize {
         self.output.len()
