@@ -145,6 +145,8 @@ impl FenceCheck {
         for (cost, server) in &mut ranked {
             if context.is_down(*server) {
                 *cost = Cost::Down;
+            } else if context.has_paused(*server) {
+                *cost = Cost::Paused;
             } else if !session.confirmations().is_confirming(*server, *log) {
                 *cost = Cost::Packet;
             }
@@ -168,6 +170,7 @@ enum Cost {
     Nothing,
     Message,
     Packet,
+    Paused,
     Down,
 }
 

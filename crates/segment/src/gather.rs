@@ -347,6 +347,9 @@ impl<'a> Gather<'a> {
             self.blame_refusers();
         }
         if !beaten.is_empty() && self.reader.class != Class::Background {
+            for &(index, server) in &beaten {
+                (self.reader.session.context()).note_passed(server, self.requests[index].sent);
+            }
             self.reader.peers.watch_for_stalls(self.round, beaten);
         }
         self.rounds

@@ -10,7 +10,8 @@
 //! - A read that has waited long is hedged only if m other servers are **prompter**, which they are not
 //!   when all have long queues.
 //! - A server is **avoided** only when it is late far more often than the median server.
-//!   Probes that no guest waits for then find out when it is well again.
+//!   Probes that no guest waits for then find out when it is well again. It is also avoided while it
+//!   [has paused](Context::has_paused) altogether.
 //!
 //! A server that answers at once, but refuses what others then supply, costs a second round too. It may
 //! be rebuilding or lying, and is avoided for a moment whenever it has done so a few times.
@@ -26,6 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use stonework_map::{Digest, Misbehaviour, ServerId};
+use stonework_mutant::mutant;
 use stonework_task::{Context, Round, Session, Time};
 use stonework_wire::{Body, Priority, Refusal};
 
@@ -258,6 +260,7 @@ impl Peers {
             _ if self.context.is_down(server) => Standing::Down,
             Some(peer) if peer.distrusted_until > self.context.now() => Standing::Distrusted,
             Some(peer) if peer.lateness >= AVOIDED_LATENESS => Standing::Late,
+            _ if self.context.has_paused(server) && !mutant!(asks_paused_servers) => Standing::Late,
             _ => Standing::Good,
         }
     }

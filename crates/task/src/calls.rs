@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use stonework_map::ServerId;
 use stonework_wire::{Body, Priority, Refusal, Reply, Request, Response};
 
+use crate::pauses::Pauses;
 use crate::replies::Replies;
 use crate::{Answer, SendMark, Session, Time};
 
@@ -155,6 +156,7 @@ pub(crate) struct Calls {
     waiting: BTreeMap<u64, Box<Call>>,
     unsent: VecDeque<(ServerId, Request)>,
     replies: BTreeMap<ServerId, Replies>,
+    pub pauses: Pauses,
     /// The highest id that each server has granted or refused.
     highest_answered: FxHashMap<ServerId, u64>,
     /// When each server's oldest unanswered read was sent, by whether that is a guest's, and when that was so.
@@ -172,6 +174,7 @@ impl Calls {
             waiting: BTreeMap::new(),
             unsent: VecDeque::new(),
             replies: BTreeMap::new(),
+            pauses: Pauses::default(),
             highest_answered: FxHashMap::default(),
             oldest_reads: Default::default(),
             next_due: None,
@@ -217,8 +220,13 @@ impl Calls {
     }
 
     /// Stops waiting. What has been queued is still sent.
-    pub fn cancel(&mut self, id: u64) {
-        self.waiting.remove(&id);
+    pub fn cancel(&mut self, id: u64, now: Time) {
+        if let Some(call) = self.waiting.remove(&id)
+            && let Some(sent_at) = call.sent_at.filter(|_| !call.is_refused)
+            && matches!(call.body, Body::Append { .. } | Body::Confirm { .. })
+        {
+            self.pauses.note_passed(call.server, sent_at, now);
+        }
     }
 
     pub fn has_sent(&self, id: u64) -> bool {
@@ -256,6 +264,7 @@ impl Calls {
     }
 
     pub fn handle_response(&mut self, server: ServerId, response: Response, now: Time) {
+        self.pauses.note_response(server);
         let highest = self.highest_answered.entry(server).or_default();
         *highest = response.id.max(*highest);
         if response.result.is_ok() {

@@ -152,6 +152,16 @@ impl Context {
         self.0.down.borrow().contains(&server)
     }
 
+    /// Whether the server has lately let a guest's request go unanswered, and has said nothing since.
+    pub fn has_paused(&self, server: ServerId) -> bool {
+        self.0.calls.borrow().pauses.has_paused(server, self.now())
+    }
+
+    /// Says that other servers have supplied what this one was asked for then. Appends and fence checks need not.
+    pub fn note_passed(&self, server: ServerId, sent_at: Time) {
+        (self.0.calls.borrow_mut().pauses).note_passed(server, sent_at, self.now());
+    }
+
     /// Whether the server has granted any request in the last few seconds.
     pub fn is_answering(&self, server: ServerId) -> bool {
         self.0.calls.borrow().is_answering(server, self.now())

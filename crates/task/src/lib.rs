@@ -17,6 +17,7 @@ mod context;
 mod crew;
 mod driver;
 mod endpoints;
+mod pauses;
 mod replies;
 mod round;
 mod session;

@@ -121,7 +121,8 @@ impl Round {
 
 impl Drop for Round {
     fn drop(&mut self) {
-        let mut calls = self.inbox.session.context().0.calls.borrow_mut();
-        self.ids.iter().for_each(|&id| calls.cancel(id));
+        let context = self.inbox.session.context();
+        let mut calls = context.0.calls.borrow_mut();
+        (self.ids.iter()).for_each(|&id| calls.cancel(id, context.now()));
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use stonework_map::{Code, Line, Misbehaviour};
+use stonework_map::{Code, Line, LogId, Misbehaviour, ServerId};
 use stonework_task::Time;
-use stonework_wire::Priority;
+use stonework_wire::{Body, Priority};
 
 use crate::fake::{Cluster, Fault, ROUND_TRIP};
 
@@ -104,6 +104,30 @@ fn f_stalling_servers_leave_the_tail_within_three_medians() {
             assert!(outcome.tail <= 3.0, "{code}, stall {index}: {outcome:?}");
         }
     }
+}
+
+#[test]
+fn no_read_waits_for_a_server_that_a_fence_check_has_found_paused() {
+    let (mut cluster, lines) = warm(Code::default());
+    cluster.servers[2].fault = Some(Fault::Silent);
+    let mut check = cluster.segments.session().round(Priority::Guest);
+    check.send(
+        ServerId(2),
+        Body::Confirm { log: LogId(1) },
+        [].as_slice().into(),
+    );
+    cluster.wait(ROUND_TRIP);
+    drop(check);
+    cluster.wait(Duration::from_millis(2));
+
+    let outcome = load_at_depth(&mut cluster, &lines, 100, 1);
+    assert!(outcome.tail < 1.5 && outcome.requests_per_read > 1.2);
+
+    // A probe finds it again.
+    cluster.servers[2].fault = None;
+    cluster.wait(Duration::from_secs(3));
+    load(&mut cluster, &lines, 100);
+    assert!(load(&mut cluster, &lines, 1000).requests_per_read < 1.01);
 }
 
 #[test]
