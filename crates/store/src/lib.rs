@@ -26,6 +26,7 @@ mod io;
 mod journal;
 mod options;
 mod parts;
+mod readers;
 mod removals;
 mod rows;
 mod scrub;

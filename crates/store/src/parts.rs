@@ -25,6 +25,7 @@ use crate::arrivals::Arrived;
 use crate::contents::{Contents, StoredPiece};
 use crate::io::{Buffer, Disk, Durability, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{Journal, PieceRecord, Record};
+use crate::readers::Readers;
 use crate::rows::PROBES;
 use crate::scrub::Findings;
 use crate::slots::{Allocator, PartName, ProofCache, ProofPage, Slot, SlotFiles};
@@ -55,6 +56,7 @@ pub(crate) struct PartStore {
     space: Rc<Space>,
     findings: Rc<Findings>,
     cache: RefCell<ProofCache>,
+    readers: Readers,
     /// The pieces of which parts are arriving. Their `held` is not kept up.
     arriving: RefCell<BTreeMap<SegmentId, Piece>>,
     /// The parts that are held or arriving, where there are any.
@@ -138,6 +140,7 @@ impl PartStore {
             space,
             findings,
             cache: ProofCache::new(cache_bytes).into(),
+            readers: Readers::default(),
             arriving: RefCell::default(),
             counts: counts.into(),
             writers: Cell::default(),
@@ -452,11 +455,15 @@ impl PartStore {
         part: u8,
         rows: Option<Rows>,
     ) -> Pending<Result<PartImage, Unreadable>> {
-        let lane = rows.map_or(Lane::Bulk, |_| Lane::Prompt);
-        self.read_in(lane, segment, part, rows)
+        let Some(wanted) = rows else {
+            return self.read_in(Lane::Bulk, segment, part, rows);
+        };
+        let (lane, reading) = (self.readers).begin(segment.volume, wanted.len() * BLOCK_BYTES);
+        let read = self.read_in(lane, segment, part, rows);
+        read.inspect(move |_| drop(reading)).boxed_local()
     }
 
-    /// Like [`Self::read`]. Only a prompt read leaves its proof page in the cache.
+    /// Like [`Self::read`]. Only a guest's read leaves its proof page in the cache.
     pub fn read_in(
         self: &Rc<Self>,
         lane: Lane,
@@ -468,7 +475,7 @@ impl PartStore {
             return ready(Err(Unreadable::Absent)).boxed_local();
         };
         let cached = rows.and_then(|_| self.cache.borrow_mut().get(slot));
-        let keeps_page = lane == Lane::Prompt && cached.is_none();
+        let keeps_page = !lane.is_bulk() && cached.is_none();
         let (store, read) = (self.clone(), self.read_slot(lane, name, slot, rows, cached));
         async move {
             let is_held = || store.locate(segment, part) == Some((name, slot));

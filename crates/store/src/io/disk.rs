@@ -34,7 +34,10 @@ const MAX_BULK_BYTES: usize = 1152 << 10;
 const MIN_BULK_BYTES: usize = 256 << 10;
 const BACKLOG_FRACTION: usize = 16;
 
-/// Guests count as reading for so many tasks after a prompt read.
+/// The most that the device is given of [`Lane::Stream`] at once. It is enough to keep a device busy (journal 3820).
+const MAX_STREAM_BYTES: usize = 512 << 10;
+
+/// Guests count as reading for so many tasks after one of their reads.
 const READING_TASKS: TaskId = 256;
 
 /// A device is *hung* once one task has been its oldest for this long. The time behind earlier tasks does not
@@ -51,11 +54,19 @@ pub(crate) enum Lane {
     Journal,
     /// At once.
     Prompt,
+    /// When the device has few other reads of this lane. It is for a guest that has many reads in progress.
+    Stream,
     /// When the device has little other bulk work.
     Bulk,
     /// The same, for what a guest waits for. The two lanes take turns, so a guest does not queue behind a whole
     /// cleaning, and a stream does not starve a rebuild.
     GuestBulk,
+}
+
+impl Lane {
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Bulk | Self::GuestBulk)
+    }
 }
 
 /// A file, and an offset in it.
@@ -68,6 +79,7 @@ pub(crate) struct ReadMark(TaskId);
 struct Waiter {
     done: oneshot::Sender<Done>,
     bulk_bytes: usize,
+    stream_bytes: usize,
     is_held_back: bool,
     /// How long it has been the device's oldest task.
     waited: Duration,
@@ -85,6 +97,9 @@ struct State {
     held_back_bytes: usize,
     reading_until: TaskId,
     bulk_bytes: usize,
+    /// The reads of [`Lane::Stream`] that are held back, and the bytes of those that the device has.
+    held_back_stream: VecDeque<Transfer>,
+    stream_bytes: usize,
     traffic: Traffic,
     is_hung: bool,
     fault: Option<Fault>,
@@ -104,6 +119,8 @@ impl Disk {
             held_back_bytes: 0,
             reading_until: 0,
             bulk_bytes: 0,
+            held_back_stream: VecDeque::new(),
+            stream_bytes: 0,
             traffic: Traffic::default(),
             is_hung: false,
             fault: None,
@@ -167,7 +184,7 @@ impl Disk {
         F: FnOnce() -> io::Result<T> + Send + 'static,
     {
         let state = &mut *self.0.borrow_mut();
-        let (id, done) = state.add_waiter(0);
+        let (id, done) = state.add_waiter(Lane::Prompt, 0);
         let (sender, output) = mpsc::channel();
         let work = move || work().map(|output| _ = sender.send(output));
         if state.fault.is_none() {
@@ -200,10 +217,9 @@ impl Disk {
         let bytes = transfer.bytes();
         assert!(bytes.is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64));
 
-        let is_bulk = matches!(lane, Lane::Bulk | Lane::GuestBulk);
-        let (id, done) = state.add_waiter(if is_bulk { bytes } else { 0 });
+        let (id, done) = state.add_waiter(lane, bytes);
         if direction == Direction::Read {
-            if lane == Lane::Prompt {
+            if matches!(lane, Lane::Prompt | Lane::Stream) {
                 state.reading_until = id + READING_TASKS;
             }
             state.reads.insert(id);
@@ -214,9 +230,11 @@ impl Disk {
             state.traffic.written_bytes += bytes as u64;
         }
 
-        if is_bulk {
+        if lane.is_bulk() {
             state.held_back_bytes += bytes;
             state.held_back[usize::from(lane == Lane::GuestBulk)].push_back(transfer);
+        } else if lane == Lane::Stream {
+            state.held_back_stream.push_back(transfer);
         } else if state.fault.is_none() {
             state.queue.push(Task::Transfer(transfer));
         }
@@ -254,11 +272,18 @@ impl Disk {
     pub fn start(&self) {
         let state = &mut *self.0.borrow_mut();
         while state.fault.is_none()
+            && state.stream_bytes < MAX_STREAM_BYTES
+            && let Some(transfer) = state.held_back_stream.pop_front()
+        {
+            state.stream_bytes += transfer.bytes();
+            state.release(transfer);
+        }
+        while state.fault.is_none()
             && state.bulk_bytes < state.bulk_limit_bytes()
             && let Some(transfer) = state.take_held_back()
         {
             state.bulk_bytes += transfer.bytes();
-            state.queue.push(Task::Transfer(transfer));
+            state.release(transfer);
         }
         state.queue.start();
     }
@@ -269,6 +294,7 @@ impl Disk {
         while let Some(done) = state.queue.pop() {
             let waiter = state.waiters.remove(&done.id).expect("each task ends once");
             state.bulk_bytes -= waiter.bulk_bytes;
+            state.stream_bytes -= waiter.stream_bytes;
             if state.reads.remove(&done.id)
                 && let Err(error) = &done.result
             {
@@ -325,9 +351,13 @@ impl State {
         let transfer = self.held_back[lane].pop_front()?;
         self.next_lane = lane ^ 1;
         self.held_back_bytes -= transfer.bytes();
+        Some(transfer)
+    }
+
+    fn release(&mut self, transfer: Transfer) {
         let waiter = self.waiters.get_mut(&transfer.id);
         waiter.expect("it has yet to end").is_held_back = false;
-        Some(transfer)
+        self.queue.push(Task::Transfer(transfer));
     }
 
     fn bulk_limit_bytes(&self) -> usize {
@@ -337,7 +367,11 @@ impl State {
         }
     }
 
-    fn add_waiter(&mut self, bulk_bytes: usize) -> (TaskId, impl Future<Output = Done> + use<>) {
+    fn add_waiter(
+        &mut self,
+        lane: Lane,
+        bytes: usize,
+    ) -> (TaskId, impl Future<Output = Done> + use<>) {
         let id = self.next_id;
         self.next_id += 1;
         let (done, receiver) = oneshot::channel();
@@ -345,8 +379,9 @@ impl State {
             id,
             Waiter {
                 done,
-                bulk_bytes,
-                is_held_back: bulk_bytes > 0,
+                bulk_bytes: if lane.is_bulk() { bytes } else { 0 },
+                stream_bytes: if lane == Lane::Stream { bytes } else { 0 },
+                is_held_back: lane.is_bulk() || lane == Lane::Stream,
                 waited: Duration::ZERO,
             },
         );

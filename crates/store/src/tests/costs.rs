@@ -122,6 +122,35 @@ fn a_guests_column_and_the_background_each_pass_the_others_queue() {
 }
 
 #[test]
+fn a_quiet_volumes_read_passes_most_of_a_stream() {
+    let rig = Rig::new();
+    let (loud, quiet) = (segment(1), segment(2));
+    for id in [loud, quiet] {
+        let write = rig.write_parts(id, DESCRIPTOR, COLUMN, images(id, Parts::first(1)));
+        rig.block_on(write).unwrap().unwrap();
+    }
+    rig.settle();
+
+    // The second time, the volumes have changed roles.
+    for (loud, quiet) in [(loud, quiet), (quiet, loud)] {
+        let read = |id, rows| rig.read_part(id, 0, Some(Rows::first(rows)));
+        let stream = Vec::from_iter((0..100).map(|_| read(loud, 16)));
+        rig.turn();
+
+        let (mut late, mut transfers) = (read(quiet, 1), 0);
+        while futures::FutureExt::now_or_never(&mut late).is_none() {
+            rig.disk.step_in_order();
+            rig.turn();
+            transfers += 1;
+        }
+        assert!(transfers <= 10, "it took {transfers} transfers");
+        for read in stream {
+            rig.block_on(read).unwrap().unwrap();
+        }
+    }
+}
+
+#[test]
 fn the_journals_cleaner_does_not_read_the_dead_entries_around_a_live_row() {
     let rig = Rig::new();
     rig.settle();
