@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use stonework_index::Found;
 use stonework_map::{BLOCK_BYTES, Grain, Line, PinId};
 use stonework_segment::{Blocks, Segments};
-use stonework_task::{Signal, Unavailable};
+use stonework_task::{Signal, Unavailable, Weight};
 use stonework_wire::Priority;
 
 use crate::committing::commit::Committer;
@@ -28,6 +28,9 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 
 /// The most extents that one look at the buffer takes, which bounds the work of a block status.
 const MAX_EXTENTS: usize = 8192;
+
+/// A read's errand takes no further segment once it has this many blocks.
+const ERRAND_BLOCKS: usize = 256;
 
 /// A block of a segment, its address in the volume, and its place among the items of a read.
 struct Wanted {
@@ -266,45 +269,99 @@ async fn load(
 }
 
 /// Asks each segment once for all its blocks, and decrypts them.
+///
+/// Overwrites scatter a large read over many segments. Each one's share would be a small errand, and those stay on
+/// the thread that serves other guests too. So segments share an errand, until it has [`ERRAND_BLOCKS`].
 async fn fetch(
     committer: &Committer,
     wanted: &mut [Wanted],
     items: &mut [Bytes],
 ) -> Result<u32, Unavailable> {
     wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
-    let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
+    let mut blocks = 0;
+    let batches: SmallVec<[_; 1]> = wanted
+        .chunk_by(|a, b| {
+            blocks += 1;
+            let goes_on = blocks < ERRAND_BLOCKS || a.line == b.line;
+            blocks *= usize::from(goes_on);
+            goes_on
+        })
+        .collect();
 
-    let mut rounds = 1;
-    let mut take = |same: &[Wanted], read: Blocks| {
-        rounds = rounds.max(read.rounds);
-        (same.iter().zip(read.data)).for_each(|(one, data)| items[one.item] = data);
+    let read = |batch| read_plain(&committer.segments, batch);
+    let Blocks { data, rounds } = match batches[..] {
+        [only] => read(only).await?,
+        _ => concat(try_join_all(batches.iter().copied().map(read)).await?),
     };
-    let read = |same| read_plain(&committer.segments, same);
-    if by_segment.clone().count() == 1 {
-        take(wanted, read(wanted).await?);
-    } else {
-        let reads = try_join_all(by_segment.clone().map(read)).await?;
-        by_segment
-            .zip(reads)
-            .for_each(|(same, read)| take(same, read));
-    }
-    Ok(rounds)
+    (wanted.iter().zip(data)).for_each(|(one, data)| items[one.item] = data);
+    Ok(rounds.max(1))
 }
 
-/// An errand that gives the plain bytes for each of these ascending blocks of one segment.
+fn concat(reads: Vec<Blocks>) -> Blocks {
+    Blocks {
+        rounds: reads.iter().map(|read| read.rounds).max().unwrap_or(0),
+        data: reads.into_iter().flat_map(|read| read.data).collect(),
+    }
+}
+
+/// An errand that gives the plain bytes for each of these blocks, of which there is at least one.
 fn read_plain(
     segments: &Segments,
     wanted: &[Wanted],
 ) -> impl Future<Output = Result<Blocks, Unavailable>> + use<> {
-    let line = *wanted[0].line;
-    let places: SmallVec<[_; 1]> = wanted.iter().map(|one| (one.block, one.address)).collect();
-    // A lying holder's index may give one block of a segment to several of the volume's.
-    let mut blocks: SmallVec<[u16; 8]> = wanted.iter().map(|one| one.block).collect();
-    blocks.dedup();
+    let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
+    let reads: SmallVec<[_; 1]> = by_segment.map(SegmentRead::new).collect();
+    let weights =
+        (reads.iter()).map(|it| Segments::weight_of_read(&it.line, &it.blocks, Priority::Guest));
+    let weight = weights.reduce(|sum, next| Weight {
+        bytes: sum.bytes + next.bytes,
+        requests: sum.requests + next.requests,
+        server: None,
+        ..sum
+    });
 
-    let weight = Segments::weight_of_read(&line, &blocks, Priority::Guest);
     let read = move |segments: Segments| async move {
-        let Blocks { data, rounds } = segments.read(&line, &blocks, Priority::Guest).await?;
+        match &reads[..] {
+            [only] => only.run(&segments).await,
+            all => Ok(concat(
+                try_join_all(all.iter().map(|it| it.run(&segments))).await?,
+            )),
+        }
+    };
+    // It takes kilobytes, which every future around it would otherwise have, and copy.
+    segments.errand(weight.expect("a block is wanted"), |segments| {
+        Box::pin(read(segments))
+    })
+}
+
+/// What a read wants of one segment.
+struct SegmentRead {
+    line: Line,
+    /// Each wanted block of the segment, in ascending order, with its address in the volume.
+    places: SmallVec<[(u16, u64); 1]>,
+    /// The same blocks, each once. A lying holder's index may give one to several of the volume's.
+    blocks: SmallVec<[u16; 8]>,
+}
+
+impl SegmentRead {
+    fn new(wanted: &[Wanted]) -> Self {
+        let mut blocks: SmallVec<_> = wanted.iter().map(|one| one.block).collect();
+        blocks.dedup();
+        Self {
+            line: *wanted[0].line,
+            places: wanted.iter().map(|one| (one.block, one.address)).collect(),
+            blocks,
+        }
+    }
+
+    /// The plain bytes for each place.
+    async fn run(&self, segments: &Segments) -> Result<Blocks, Unavailable> {
+        let Self {
+            line,
+            places,
+            blocks,
+        } = self;
+        let Blocks { data, rounds } = segments.read(line, blocks, Priority::Guest).await?;
         let mut decryptor = segments
             .session()
             .cipher(line.segment.volume)
@@ -321,9 +378,7 @@ fn read_plain(
             data: plain,
             rounds,
         })
-    };
-    // It takes kilobytes, which every future around it would otherwise have, and copy.
-    segments.errand(weight, |segments| Box::pin(read(segments)))
+    }
 }
 
 /// Adds what the index says below the changes that were found, and forgets those beyond its answer.
