@@ -460,7 +460,14 @@ impl PartStore {
         };
         let (lane, reading) = (self.readers).begin(segment.volume, wanted.len() * BLOCK_BYTES);
         let read = self.read_in(lane, segment, part, rows);
-        read.inspect(move |_| drop(reading)).boxed_local()
+        let began = (stonework_task::probe(3) == Some(segment.volume.0)).then(std::time::Instant::now);
+        read.inspect(move |_| {
+            drop(reading);
+            if let Some(began) = began {
+                eprintln!("QDISK {}", began.elapsed().as_micros());
+            }
+        })
+        .boxed_local()
     }
 
     /// Like [`Self::read`]. Only a guest's read leaves its proof page in the cache.

@@ -57,3 +57,20 @@ pub fn first<T>(
     let end = Err::<std::convert::Infallible, T>;
     futures::future::try_join(preferred.map(end), other.map(end)).map(|Err(output)| output)
 }
+
+/// A probe's switch: the number at this place in the file `PROBE_FILE`, as of 100 ms ago at most.
+pub fn probe(index: usize) -> Option<u64> {
+    use std::time::Instant;
+    thread_local! {
+        static SEEN: std::cell::RefCell<(Option<Instant>, Vec<u64>)> = const { std::cell::RefCell::new((None, Vec::new())) };
+    }
+    SEEN.with_borrow_mut(|seen| {
+        if seen.0.is_none_or(|at| at.elapsed().as_millis() > 100) {
+            let path = std::env::var("PROBE_FILE").unwrap_or_default();
+            let text = std::fs::read_to_string(path).unwrap_or_default();
+            let numbers: Vec<u64> = text.split_whitespace().filter_map(|it| it.parse::<u64>().ok()).collect();
+            *seen = (Some(Instant::now()), numbers);
+        }
+        seen.1.get(index).copied()
+    })
+}

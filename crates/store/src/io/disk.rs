@@ -272,7 +272,7 @@ impl Disk {
     pub fn start(&self) {
         let state = &mut *self.0.borrow_mut();
         while state.fault.is_none()
-            && state.stream_bytes < MAX_STREAM_BYTES
+            && state.stream_bytes < stonework_task::probe(0).map_or(MAX_STREAM_BYTES, |it| (it as usize) << 10)
             && let Some(transfer) = state.held_back_stream.pop_front()
         {
             state.stream_bytes += transfer.bytes();

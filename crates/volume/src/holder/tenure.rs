@@ -111,8 +111,14 @@ impl Tenure {
             return read.await;
         }
         let check = self.log_change.check_fence();
+        let is_quiet = stonework_task::probe(3) == Some(self.shared.session().volume().id.0);
+        let began = is_quiet.then(std::time::Instant::now);
         let result = read.await;
+        let fetched = began.map(|it| it.elapsed().as_micros());
         check.await;
+        if let (Some(began), Some(fetched)) = (began, fetched) {
+            eprintln!("QHOST {fetched} {}", began.elapsed().as_micros());
+        }
         result
     }
 

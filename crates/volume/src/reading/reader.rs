@@ -282,7 +282,7 @@ async fn fetch(
     let batches: SmallVec<[_; 1]> = wanted
         .chunk_by(|a, b| {
             blocks += 1;
-            let goes_on = blocks < ERRAND_BLOCKS || a.line == b.line;
+            let goes_on = blocks < stonework_task::probe(1).map_or(ERRAND_BLOCKS, |it| it as usize) || a.line == b.line;
             blocks *= usize::from(goes_on);
             goes_on
         })
