@@ -149,8 +149,8 @@ impl Revoked<'_> {
             return Ok(());
         }
         Err(unconfirmed(
-            "the change is made, but that is not safe yet: too few servers have confirmed it, so a token \
-             or a key that it has ended would be good again if the manager's disk were rolled back now",
+            "the change is made, but that is not safe yet: too few servers have confirmed it, so a token, \
+             a key or a removal that it has ended would be in force again if the manager's disk were rolled back now",
         ))
     }
 

@@ -438,10 +438,20 @@ impl LogPlacer<'_> {
         let members = self.registered_members(volume);
         let given_up = members.filter(|it| self.registry.servers[it].is_given_up);
         let code = volume.code.log();
-        match code.width() - given_up.count() < code.survivors() {
+        let is_beyond_reach = code.width() - given_up.count() < code.survivors();
+        match is_beyond_reach && self.may_trust_consent(volume, code.witnesses()) {
             true => code.witnesses(),
             false => volume.proposal_quorum(),
         }
+    }
+
+    /// A snapshot of the manager's disk may have a consent that has ended since. That end has left a trace, which
+    /// each server's first report shows. So a consent counts only once as many members have reported as it leaves
+    /// to make a quorum.
+    fn may_trust_consent(&self, volume: &Volume, quorum: usize) -> bool {
+        let members = log_members(volume).filter_map(|it| self.liveness.get(it));
+        members.filter(|it| it.has_reported()).count() >= quorum
+            || stonework_mutant::mutant!(consent_needs_no_report)
     }
 
     /// Whether enough servers are up for a close.
@@ -488,7 +498,8 @@ impl LogPlacer<'_> {
         let has_quorum = || self.liveness.has_log_quorum(self.registry, volume);
         let salvaged = (self.registry.volumes[&volume.id].salvaged_log)
             .filter(|&(log, _)| log == volume.log.id && !has_quorum());
-        match salvaged.map(|(_, lost)| lost.salvaged()).or(given_up) {
+        let consented = salvaged.map(|(_, lost)| lost.salvaged()).or(given_up);
+        match consented.filter(|it| self.may_trust_consent(volume, it.quorum(code))) {
             Some(lost) => next::give_up_members(volume, lost),
             None => next::give_up_members(volume, LostMembers::default()).filter(|_| has_quorum()),
         }

@@ -136,9 +136,11 @@ pub fn run(
         Command::List => admin.print(&manager.list_servers()?, |servers| list(servers)),
         Command::Drain {
             name, cancel: true, ..
-        } => admin.print(&manager.drain_server(&name, false)?, |_| {
-            say!("{name} takes its share again")
-        }),
+        } => {
+            let server = manager.drain_server(&name, false)?;
+            await_end_of_right(&mut manager, 60)?;
+            admin.print(&server, |_| say!("{name} takes its share again"))
+        }
         Command::Drain {
             name,
             no_wait: true,

@@ -121,6 +121,12 @@ impl Registry {
         self.leave_trace(right);
     }
 
+    /// The same for an admin's consent to do without servers.
+    pub(crate) fn note_ended_consent(&mut self, consent: &str) {
+        stonework_mutant::mutant!(consent_ends_without_trace => return);
+        self.note_ended_right(consent);
+    }
+
     pub(super) fn leave_trace(&mut self, right: &str) {
         let revision = next(&mut self.state.meta.last_number);
         self.keep_revocation(&self.sign(Revocation::trace(revision, right)));

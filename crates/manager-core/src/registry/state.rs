@@ -27,6 +27,7 @@ use stonework_mutant::mutant;
 
 use super::FormatState;
 use super::checksum::{self, Checksum};
+use super::servers::unusable_key;
 use crate::audit::UnloggedAct;
 use crate::domains;
 use crate::hashed_map::HashedMap;
@@ -812,6 +813,7 @@ impl State {
     pub fn begin_recovery(&mut self) {
         self.meta.is_recovering = true;
         self.void_tokens();
+        self.void_consents();
         for id in Vec::from_iter(self.all_groups().map(|it| it.id)) {
             self.frozen_groups.insert(id, Freeze::Frozen);
         }
@@ -827,6 +829,7 @@ impl State {
     /// The state is a copy, which may or may not be the newest. `listed` are the admins of the manager's file.
     pub fn doubt(&mut self, listed: &[PublicKey]) {
         self.void_tokens();
+        self.void_consents();
         // The removal of an admin that has joined leaves no trace on the servers.
         let joined = (self.nodes.iter())
             .filter(|(_, it)| it.role == Role::Admin && !listed.contains(&it.key));
@@ -850,6 +853,24 @@ impl State {
         mutant!(keeps_api_tokens => return);
         for hash in Vec::from_iter(self.api_tokens.keys().copied()) {
             self.api_tokens.remove(&hash);
+        }
+    }
+
+    /// Any consent to do without a server may have been withdrawn since this state was copied. A removal goes on
+    /// as a drain, which loses nothing, unless the server's key is refused already.
+    fn void_consents(&mut self) {
+        mutant!(consent_outlasts_restore => return);
+        let leavers = (self.servers.iter()).filter(|(_, it)| it.intent == Intent::Abandon);
+        for id in Vec::from_iter(leavers.map(|(&id, _)| id)) {
+            let entry = self.servers.edit(&id);
+            entry.is_given_up = false;
+            if entry.key != unusable_key(id) {
+                entry.intent = Intent::Drain;
+            }
+        }
+        let salvaged = (self.volumes.iter()).filter(|(_, it)| it.salvaged_log.is_some());
+        for id in Vec::from_iter(salvaged.map(|(&id, _)| id)) {
+            self.volumes.edit(&id).salvaged_log = None;
         }
     }
 

@@ -230,6 +230,7 @@ impl Registry {
     /// A log can last for months, and the consent must not wake in another outage.
     pub(crate) fn forget_salvage(&mut self, id: VolumeId) {
         self.state.volumes.edit(&id).salvaged_log = None;
+        self.note_ended_consent(&format!("the salvage of volume {id}"));
     }
 
     /// Has the volume looked at for a record that follows from no change to its entry.

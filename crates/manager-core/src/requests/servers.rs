@@ -83,6 +83,9 @@ pub(crate) fn set_draining(
     let id = registry.find_server(name)?;
     if !is_draining {
         audit!(INFO, server = name, "put a server back in service");
+        if registry.servers[&id].intent == Intent::Abandon {
+            registry.note_ended_consent(&format!("the removal of {name}"));
+        }
         registry.set_intent(id, Intent::Keep);
         registry.accept_capacity(id);
         return Ok(());

@@ -10,6 +10,7 @@ mod checks;
 mod claims;
 mod clones;
 mod codes;
+mod consents;
 mod demands;
 mod doubts;
 mod empty_logs;

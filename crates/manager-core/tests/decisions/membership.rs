@@ -36,6 +36,13 @@ pub fn drain(index: usize) -> AdminRequest {
     }
 }
 
+pub fn cancel(index: usize) -> AdminRequest {
+    AdminRequest::DrainServer {
+        name: format!("s{index}"),
+        drain: false,
+    }
+}
+
 pub fn remove(index: usize, force: bool) -> AdminRequest {
     AdminRequest::RemoveServer {
         name: format!("s{index}"),
