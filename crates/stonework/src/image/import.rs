@@ -23,8 +23,8 @@ use super::apply::{Stream, apply};
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, RESTART_SECONDS, node_names,
 };
-use super::source::Source;
-use super::unfinished::{OldData, Unfinished};
+use super::source::{Length, Source};
+use super::unfinished::Unfinished;
 use super::{CHUNK_BYTES, stretches_with_data};
 use crate::volume::ask_patiently;
 
@@ -52,6 +52,8 @@ pub struct Import {
     pub force: bool,
     /// Whether to copy an image that looks like another format, such as qcow2.
     pub raw: bool,
+    /// How long a raw image is, which a pipe does not tell.
+    pub length: Option<Length>,
 }
 
 /// The volume that an import creates.
@@ -83,7 +85,7 @@ enum Image {
 impl Import {
     /// Reads the start of the image, which may wait for a pipe.
     pub fn open(self) -> Result<OpenedImport> {
-        let mut source = Source::open(&self.image)?;
+        let mut source = Source::open(&self.image, self.length)?;
         let (size_bytes, image) = if source.is_from_ceph() && !self.raw {
             let (stream, size_bytes) = source.into_differences().context(UNREADABLE)?;
             (size_bytes, Image::Ceph(Box::new(stream)))
@@ -91,7 +93,7 @@ impl Import {
             if !self.raw {
                 source.check_is_raw()?;
             }
-            (source.size_bytes, Image::Raw(source))
+            (source.expected_bytes(), Image::Raw(source))
         };
         Ok(OpenedImport {
             import: self,
@@ -116,7 +118,7 @@ impl Import {
             image_bytes.and_then(|bytes| bytes.checked_next_multiple_of(block_bytes.max(1).into()));
         let size_bytes = size_bytes
             .or(fitting)
-            .context("a pipe does not tell its size\nhint: give the volume's with --size")?;
+            .context("a pipe does not tell its size\nhint: give the image's with --length, or the volume's with --size")?;
         ensure!(
             image_bytes <= Some(size_bytes),
             "the image is larger than {}\nhint: leave --size out",
@@ -196,6 +198,7 @@ impl OpenedImport {
                 overwrite: false,
                 force: false,
                 raw: false,
+                length: None,
             },
         }
     }
@@ -249,19 +252,15 @@ impl OpenedImport {
         let name = &self.import.volume;
         let view = attachment.attach(name, Access::Exclusive, self.import.force, monitor)?;
         let volume = attachment.open(name, monitor)?;
-        let old_data = if self.import.overwrite {
-            OldData::Destroyed
-        } else {
+        if !self.import.overwrite {
             let (_, is_empty) = monitor.watch(volume.clone(), None, |it, _| is_empty(it))?;
             ensure!(
                 is_empty,
                 "{name} holds data\nhint: use --overwrite to destroy that"
             );
-            OldData::Kept
-        };
+        }
 
-        let unfinished =
-            Unfinished::begin(admin, &attachment, (&view, &volume), old_data, monitor)?;
+        let unfinished = Unfinished::begin(admin, &attachment, (&view, &volume), monitor)?;
         match self.copy(volume, monitor) {
             Ok(copied) => {
                 unfinished.finish(monitor)?;
@@ -271,16 +270,21 @@ impl OpenedImport {
         }
     }
 
-    /// The volume must be all zeros.
+    /// The volume must be all zeros, unless it is to be overwritten.
     fn copy(self, volume: Volume, monitor: &mut CopyMonitor) -> Result<CopyProgress> {
-        let copy = move |volume: &Volume, counters: &ProgressCounters| match self.image {
-            Image::Raw(source) => copy_raw(source, volume, counters),
-            Image::Ceph(stream) => copy_differences(*stream, volume, counters),
-            Image::Chain(streams) => streams.into_iter().try_for_each(|stream| {
-                const UNREADABLE: &str = "cannot read the back-up";
-                let mut stream = Stream::new(stream).context(UNREADABLE)?;
-                apply(&mut stream, UNREADABLE, volume, counters)
-            }),
+        let copy = move |volume: &Volume, counters: &ProgressCounters| {
+            if self.import.overwrite {
+                volume.trim(0, volume.size_bytes())?;
+            }
+            match self.image {
+                Image::Raw(source) => copy_raw(source, volume, counters),
+                Image::Ceph(stream) => copy_differences(*stream, volume, counters),
+                Image::Chain(streams) => streams.into_iter().try_for_each(|stream| {
+                    const UNREADABLE: &str = "cannot read the back-up";
+                    let mut stream = Stream::new(stream).context(UNREADABLE)?;
+                    apply(&mut stream, UNREADABLE, volume, counters)
+                }),
+            }
         };
         Ok(monitor.watch(volume, self.size_bytes, copy)?.0)
     }
@@ -416,7 +420,7 @@ fn copy_raw(mut source: Source, volume: &Volume, counters: &ProgressCounters) ->
         }
         counters.done_bytes.store(source.position, Relaxed);
     }
-    source.finish()?;
+    source.finish(volume.size_bytes())?;
     counters.done_bytes.store(source.position, Relaxed);
     Ok(writes
         .into_iter()

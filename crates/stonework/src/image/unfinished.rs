@@ -1,6 +1,6 @@
 //! Keeps guests away from a volume that an import has half written, however that import ends.
 //!
-//! Before its first write, an import takes a snapshot whose name says that it is unfinished. The manager lets
+//! Before it changes anything, an import takes a snapshot whose name says that it is unfinished. The manager lets
 //! only imports use a volume that has such a snapshot, and a restored manager finds it in the volume's record.
 //! The snapshot is also what a failed import rolls back to. Each import takes its own, so that one which has
 //! lost the volume cannot delete that of the next.
@@ -18,21 +18,11 @@ use stonework_map::{Pin, VolumeId};
 use super::attachment::{CopyMonitor, EphemeralAttachment, RESTART_SECONDS};
 use crate::volume::{SETTINGS_SECONDS, ask_patiently, await_confirmation, await_fence};
 
-/// What becomes of the data that a volume has before an import.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum OldData {
-    /// It stays until the import has succeeded.
-    Kept,
-    /// It goes first, so that the disks need no room for both.
-    Destroyed,
-}
-
 /// A volume that an import may have begun to write.
 pub(super) struct Unfinished {
     admin: ManagerClient,
     volume: VolumeId,
     mark: SnapshotName,
-    old_data: OldData,
 }
 
 impl Unfinished {
@@ -41,8 +31,7 @@ impl Unfinished {
         mut admin: ManagerClient,
         attachment: &EphemeralAttachment,
         (view, volume): (&VolumeView, &Volume),
-        old_data: OldData,
-        monitor: &mut CopyMonitor,
+        monitor: &CopyMonitor,
     ) -> Result<Self> {
         let name = &view.name;
         ensure!(
@@ -50,34 +39,22 @@ impl Unfinished {
             "an import takes a snapshot, and {name} has {}, which is the most\nhint: delete some first",
             Pin::MAX
         );
-        // This is one entry of the log, so no part of the old data is left if the import is killed.
-        let empty = |volume: &Volume, _: &_| Ok(volume.trim(0, volume.size_bytes())?);
-        let emptied = match old_data {
-            OldData::Kept => Ok(()),
-            OldData::Destroyed => monitor.watch(volume.clone(), None, empty).map(drop),
-        };
 
-        // A trim that was interrupted may yet take effect, so the mark is asked for all the same.
         admin.keep_to(view);
         let mark = SnapshotName::of_unfinished_import(name, attachment.node());
-        let snapshot = admin.create_snapshot(&mark);
-        let marked = emptied.and_then(|()| monitor.await_snapshot(&mut admin, &snapshot?));
-        match (marked, old_data) {
-            (Ok(()), _) => Ok(Self {
-                admin,
-                volume: view.id,
-                mark,
-                old_data,
-            }),
-            (Err(error), OldData::Kept) => {
-                let _ = admin.delete_snapshot(&mark, true);
-                Err(error)
-            }
-            (Err(error), OldData::Destroyed) => Err(error.context(format!(
-                "{name} may have been emptied, and has nothing of the import\n\
-                 hint: import it again, with --overwrite"
-            ))),
+        let snapshot = admin.create_snapshot(&mark).map_err(anyhow::Error::from);
+        if let Err(error) = snapshot.and_then(|it| monitor.await_snapshot(&mut admin, &it)) {
+            let _ = admin.delete_snapshot(&mark, true);
+            return Err(error.context(format!(
+                "the import failed, and {name} holds what it held before"
+            )));
         }
+        let volume = view.id;
+        Ok(Self {
+            admin,
+            volume,
+            mark,
+        })
     }
 
     /// Call it once all is written. It also deletes the marks of the imports that came before, whose work
@@ -110,11 +87,11 @@ impl Unfinished {
         Ok((self.mark.volume, self.admin))
     }
 
-    /// Detaches the volume of an import that has failed, and gives it its old data back if that was kept. Adds
-    /// the outcome to the error.
+    /// Detaches the volume of an import that has failed, and gives it its old data back. Adds the outcome
+    /// to the error.
     pub fn undo(mut self, attachment: EphemeralAttachment, error: anyhow::Error) -> anyhow::Error {
         drop(attachment);
-        let is_undone = self.old_data == OldData::Kept && self.roll_back().is_ok();
+        let is_undone = self.roll_back().is_ok();
         let name = &self.mark.volume;
         error.context(match is_undone {
             true => format!("the import failed, and {name} holds what it held before"),
