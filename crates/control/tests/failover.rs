@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{self, PROTOCOL, Reply, Response};
-use stonework_control::{ManagerAddress, ManagerClient, Refusal, RefusalKind};
+use stonework_control::{FORMATS, Greeting, ManagerAddress, ManagerClient, Refusal, RefusalKind};
 use stonework_map::NodeKey;
 use stonework_net::{Connection, tls};
 
@@ -16,24 +16,29 @@ fn key() -> NodeKey {
     NodeKey::from_seed([1; 32])
 }
 
-fn serve(stream: TcpStream, answer: impl FnOnce() -> Response) {
+/// `answer` turns the request's frame into that of the response.
+fn serve(stream: TcpStream, answer: impl FnOnce(&[u8]) -> Vec<u8>) {
     let _ = Connection::accept(stream, tls::server_config(&key(), PROTOCOL), TIMEOUT).and_then(
         |mut link| {
-            link.receive(message::MAX_REQUEST_BYTES)?;
-            link.send(&message::encode(&answer()))
+            let request = link.receive(message::MAX_REQUEST_BYTES)?;
+            link.send(&answer(&request))
         },
     );
 }
 
 /// `answer` is told how many have called before.
 fn manager(answer: impl Fn(usize) -> Response + Send + 'static) -> String {
+    listen(move |number, _| message::encode(&answer(number)))
+}
+
+fn listen(answer: impl Fn(usize, &[u8]) -> Vec<u8> + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
         listener
             .incoming()
             .enumerate()
-            .for_each(|(number, stream)| serve(stream.unwrap(), || answer(number)))
+            .for_each(|(number, stream)| serve(stream.unwrap(), |it| answer(number, it)))
     });
     address
 }
@@ -115,8 +120,28 @@ fn a_manager_that_is_slow_to_shake_hands_is_waited_for_while_the_others_are_aske
     let addresses = vec![leader.local_addr().unwrap().to_string(), standby];
     std::thread::spawn(move || {
         twice.iter().nth(1);
-        serve(leader.accept().unwrap().0, || Ok(Reply::Number(7)));
+        serve(leader.accept().unwrap().0, |_| {
+            message::encode(&Response::Ok(Reply::Number(7)))
+        });
         twice.iter().count()
     });
     assert_eq!(client(addresses).start_sync_check().unwrap(), 7);
+}
+
+#[test]
+fn a_leader_of_the_last_release_is_found_beside_standbys_of_this_one() {
+    let leader = listen(|_, request| {
+        let (caller, format) = (message::sender(request).unwrap().1, FORMATS.oldest);
+        let decoded = message::decode::<message::Request>(request).unwrap();
+        let response = match message::encode_in(format, caller.as_ref(), &decoded) == request {
+            true => Ok(Reply::Number(1)),
+            false => refuse(RefusalKind::NotLeader),
+        };
+        let mut greeting = Greeting::new(None);
+        greeting.known.newest = format;
+        message::encode_in(format, Some(&greeting), &response)
+    });
+    let standby = manager(|_| refuse(RefusalKind::Standby));
+    assert_eq!(call(vec![leader.clone(), standby.clone()]), Ok(()));
+    assert_eq!(call(vec![standby, leader]), Ok(()));
 }

@@ -240,8 +240,7 @@ impl ManagerClient {
                 self.unreachable(net::Error::Io(io::Error::other("no address is configured")));
             let mut is_worth_retrying = false;
             for _ in 0..count {
-                let frame = message::encode_in(self.format, Some(&self.greeting), request);
-                match self.call_preferred(&frame, held, &mut handshakes) {
+                match self.call_in_its_format(request, held, &mut handshakes) {
                     Err(Error::Refused(
                         refusal @ Refusal {
                             kind: RefusalKind::NotLeader | RefusalKind::Standby,
@@ -291,12 +290,33 @@ impl ManagerClient {
         }
     }
 
-    fn call_preferred(
+    /// A leader that lacks the request's format answers as if it did not lead. It must be asked again at once, since
+    /// the next address may have a standby of a later release, whose answer would raise the format again.
+    fn call_in_its_format(
         &mut self,
-        frame: &[u8],
+        request: &Request,
         held: Duration,
         handshakes: &mut Handshakes,
     ) -> Result<Reply, Error> {
+        let tried = self.format;
+        match self.call_preferred(request, held, handshakes) {
+            Err(error)
+                if error.refusal() == Some(RefusalKind::NotLeader) && self.format < tried =>
+            {
+                self.link = None;
+                self.call_preferred(request, held, handshakes)
+            }
+            result => result,
+        }
+    }
+
+    fn call_preferred(
+        &mut self,
+        request: &Request,
+        held: Duration,
+        handshakes: &mut Handshakes,
+    ) -> Result<Reply, Error> {
+        let frame = &message::encode_in(self.format, Some(&self.greeting), request);
         let is_alone = self.manager.addresses.len() == 1;
         let response_timeout = held.saturating_add(match is_alone {
             true => self.timeout,
