@@ -4,4 +4,4 @@ resources: [driver.yaml, controller.yaml, registrar.yaml]
 images:
   - name: stonework-csi
     newName: registry.example.com/stonework-csi
-    newTag: 0.3.0
+    newTag: 0.4.0

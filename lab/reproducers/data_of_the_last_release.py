@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """What the last release has stored opens whole in this one, and can be written on.
 
-usage: data_of_the_last_release.py database|backup|etcd
+usage: data_of_the_last_release.py database|backup|etcd [0.2]
 
 The last release, which $STONEWORK_LAST_RELEASE names, stores volumes, snapshots, clones, a shared volume and writes
 that no commit has packed. Every node is then killed, and this build starts on the same disks. Its manager gets the old
 `database`, an old `backup` or the old rows in `etcd`. The script checks every byte against a model, writes on until
-the old segments have been cleaned, and checks again after another kill.
+the old segments have been cleaned, and checks again after the switch of format and another kill. With `0.2`, it
+begins with the release that $STONEWORK_RELEASE_0_2 names.
 """
 
 import json
@@ -39,7 +40,8 @@ class Volume:
 @contextmanager
 def last_release() -> Iterator[None]:
     path = os.environ["PATH"]
-    os.environ["PATH"] = f"{Path(os.environ['STONEWORK_LAST_RELEASE']).parent}:{path}"
+    command = os.environ["STONEWORK_RELEASE_0_2" if "0.2" in sys.argv else "STONEWORK_LAST_RELEASE"]
+    os.environ["PATH"] = f"{Path(command).parent}:{path}"
     yield
     os.environ["PATH"] = path
 
@@ -235,6 +237,7 @@ def main(source: str) -> None:
         del data.snapshots["guest@second"]
         data.overwrite_until_cleaned("guest")
         say("it has taken the differences, and written on through a cleaning")
+        assert json.loads(c.sh("cluster", "switch-format", "--json")) == {"format": 12}
 
         for name in kill_all(c):
             c.start(name)
@@ -245,6 +248,6 @@ def main(source: str) -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:] not in (["database"], ["backup"], ["etcd"]):
+    if sys.argv[1:2] not in (["database"], ["backup"], ["etcd"]) or sys.argv[2:] not in ([], ["0.2"]):
         sys.exit(__doc__)
     main(sys.argv[1])

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The long form of data_of_the_last_release.py, which CI leaves out.
 
-usage: lived_in_data_of_the_last_release.py database|backup|etcd [SEED]
+usage: lived_in_data_of_the_last_release.py database|backup|etcd [SEED] [0.2]
 
 The last release ages 14 small disks, with volumes of two codes and three block sizes, a tree of clones, a rollback and a
 growth. It is killed amid deep queues of writes, a flattening and a drain, with one server dead already. This build must
@@ -263,7 +263,7 @@ def main(source: str) -> None:
 if __name__ == "__main__":
     if sys.argv[1:2] not in (["database"], ["backup"], ["etcd"]):
         sys.exit(__doc__)
-    SEED = int(sys.argv[2]) if sys.argv[2:] else random.getrandbits(32)
+    SEED = int(sys.argv[2]) if sys.argv[2:3] not in ([], ["0.2"]) else random.getrandbits(32)
     say("seed", SEED)
     RANDOM.seed(SEED)
     main(sys.argv[1])

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node of a release that cannot work with the manager's is named as such, and is not replaced while it runs.
 
-$STONEWORK_LAST_RELEASE names a release from before 0.3.0.
+$STONEWORK_RELEASE_0_2 names the command of release 0.2.
 """
 
 import os
@@ -11,7 +11,7 @@ from typing import Any
 from releases import THIS, Guest, MixedCluster
 from rig import M, say
 
-OLD = os.environ["STONEWORK_LAST_RELEASE"]
+OLD = os.environ["STONEWORK_RELEASE_0_2"]
 MISMATCH = "the releases do not match"
 GRACE_SECONDS = 2
 

@@ -1,31 +1,58 @@
 #!/usr/bin/env python3
-"""This build and the next release work together, though both protocols differ, and the switch of format is final.
+"""The last release and this build work together, and the switch of format is final.
 
-usage: neighbouring_releases.py manager-first|manager-last
+usage: neighbouring_releases.py manager-first|manager-last [standbys]
 
-$STONEWORK_NEXT_RELEASE names this tree with lab/next_release.patch. Guests check their reads throughout, and
-keep their connections until the switch.
+$STONEWORK_LAST_RELEASE names the last release's command. Guests check their reads throughout, and keep their
+connections until the switch. With `standbys` there are three managers, so an old one leads beside a new one.
 """
 
+import json
 import os
+import re
 import shutil
 import subprocess
 import sys
+from contextlib import ExitStack
+from pathlib import Path
 
+from data_of_the_last_release import move_to_etcd
 from releases import THIS, Guest, MixedCluster, Restarter, start_guests
 from rig import say
 
-NEXT = os.environ["STONEWORK_NEXT_RELEASE"]
+LAST = os.environ["STONEWORK_LAST_RELEASE"]
+# Each standby's first port, counted from the cluster's.
+STANDBYS = {"m1": 50, "m2": 53} if "standbys" in sys.argv else {}
+STACK = ExitStack()
+
+
+class Site(MixedCluster):
+    def config(self, name: str) -> str:
+        return f"{self.d}/{name}.toml" if name in STANDBYS else super().config(name)
+
+    def _add_manager(self) -> None:
+        super()._add_manager()
+        if not STANDBYS:
+            return
+        move_to_etcd(self, STACK)
+        addresses, admin = json.dumps([self._address(it) for it in (0, *STANDBYS.values())]), Path(self.d, "admin.toml")
+        admin.write_text(re.sub(r"(?m)^addresses = .*", f"addresses = {addresses}", admin.read_text()))
+        for name, first in STANDBYS.items():
+            text = Path(self.config("manager")).read_text().replace("/mgr", f"/{name}")
+            for offset in range(3):
+                text = text.replace(self._address(offset), self._address(first + offset))
+            Path(self.config(name)).write_text(text)
+            self.start(name)
 
 
 def check_all_works(c: MixedCluster, guests: list[Guest], step: str) -> None:
     """Each admin's build takes a snapshot on each gateway, which needs every kind of node."""
-    c.await_manager(THIS)
+    c.await_manager(LAST)
     for guest in guests:
         guest.await_progress()
-    for gateway, build in enumerate([THIS, NEXT]):
+    for gateway, build in enumerate([LAST, THIS]):
         c.ask(build, "snap", "create", f"own-{gateway}@{step}")
-    status = c.ask(THIS, "status", "--wait-ok", 120)
+    status = c.ask(LAST, "status", "--wait-ok", 120)
     assert (status["releases"]["format"], status["releases"]["mismatched_nodes"]) == (11, 0), status
     assert all(it["weight"] == "slow" for it in status["suspects"]), status
     say("all works with", step, status["releases"])
@@ -36,90 +63,92 @@ def replace(c: MixedCluster, name: str, build: str) -> None:
 
 
 def upgrade(c: MixedCluster, guests: list[Guest], steps: list[str]) -> None:
-    restarter = Restarter(c, NEXT)
+    restarter = Restarter(c, THIS)
     for step in steps:
-        if c.builds.get("manager") == NEXT:
-            c.fails(NEXT, "does not know format 12", "cluster", "switch-format")
-        else:
-            assert c.ask(NEXT, "cluster", "switch-format") == {"format": 11}
+        if c.builds.get("manager") == THIS:
+            c.fails(THIS, "does not know format 12", "cluster", "switch-format")
+        elif not c.builds.keys() & STANDBYS:
+            assert c.ask(THIS, "cluster", "switch-format") == {"format": 11}
 
         if step == "servers":
             kept = [word for name in ("s0", "s1", "s2") for word in ("--skip", name)]
-            assert not (result := c.run(NEXT, "cluster", "restart", *kept, *restarter.words)).returncode, result
+            assert not (result := c.run(THIS, "cluster", "restart", *kept, *restarter.words)).returncode, result
             check_all_works(c, guests, "half")
-            assert not (result := c.run(THIS, "cluster", "restart", *restarter.words)).returncode, result
+            assert not (result := c.run(LAST, "cluster", "restart", *restarter.words)).returncode, result
         else:
-            replace(c, step, NEXT)
+            replace(c, step, THIS)
         check_all_works(c, guests, step)
     restarter.finish()
 
 
 def go_back_and_forth(c: MixedCluster, guests: list[Guest]) -> None:
     """Until the switch, each kind of node can return to the earlier release."""
-    for build in (THIS, NEXT):
-        for name in ("s0", "g0", "manager"):
+    for build in (LAST, THIS):
+        for name in ("s0", "g0", "manager", *STANDBYS):
             replace(c, name, build)
-        check_all_works(c, guests, "back" if build == THIS else "forth")
+        check_all_works(c, guests, "back" if build == LAST else "forth")
 
 
 def refuses_to_start(c: MixedCluster, name: str) -> None:
-    result = subprocess.run(c.command(name, THIS), capture_output=True, text=True, timeout=120, check=False)
+    result = subprocess.run(c.command(name, LAST), capture_output=True, text=True, timeout=120, check=False)
     assert result.returncode == 1 and "is in format 12" in result.stderr, result.stderr[-2000:]
 
 
 def check_switch_is_final(c: MixedCluster) -> None:
-    c.fails(THIS, "the releases do not match", "status")
+    c.fails(LAST, "the releases do not match", "status")
     for name in ("s0", "manager"):
         c.stop(name)
         refuses_to_start(c, name)
         c.start(name)
-    c.await_manager(NEXT)
+    c.await_manager(THIS)
 
     # This back-up knows nothing of the switch, so the servers must tell of it.
-    for build in (THIS, NEXT):
+    for build in (LAST, THIS):
         if "manager" in c.p:
             c.kill("manager")
         shutil.rmtree(f"{c.d}/mgr")
         c.ask(build, "manager", "restore", f"{c.d}/backup", "--config", c.config("manager"))
-        if build == THIS:
+        if build == LAST:
             refuses_to_start(c, "manager")
     c.start("manager")
-    c.wait(lambda: "the releases do not match" in c.run(THIS, "status").stderr)
-    c.ask(NEXT, "manager", "resume", "--wait", 120)
-    c.wait(lambda: c.ask(NEXT, "status")["releases"]["format"] == 12)
+    c.wait(lambda: "the releases do not match" in c.run(LAST, "status").stderr)
+    c.ask(THIS, "manager", "resume", "--wait", 120)
+    c.wait(lambda: c.ask(THIS, "status")["releases"]["format"] == 12)
 
-    c.restart("g1", THIS)
-    c.wait(lambda: any("runs on g1" in it for it in c.ask(NEXT, "status")["reasons"]))
-    assert "mismatched" in c.run(NEXT, "node", "list").stdout
+    c.restart("g1", LAST)
+    c.wait(lambda: any("runs on g1" in it for it in c.ask(THIS, "status")["reasons"]))
+    assert "mismatched" in c.run(THIS, "node", "list").stdout
     assert "the releases do not match" in c.log("manager")
     c.wait(lambda: "the releases do not match" in c.log("g1"))
-    c.restart("g1", NEXT)
+    c.restart("g1", THIS)
 
 
 def main(order: str) -> None:
-    steps = ["manager", "servers", "g0", "g1"]
-    with MixedCluster(gateways=2) as c:
+    first, last = [*STANDBYS, "g0", "manager", "servers", "g1"], ["g1", "g0", "servers", *STANDBYS, "manager"]
+    first = first if STANDBYS else ["manager", "servers", "g0", "g1"]
+    with STACK, Site(LAST, gateways=2) as c:
         guests = start_guests(c, reconnects=False)
-        c.sh("manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
-        upgrade(c, guests, steps if order == "manager-first" else steps[::-1])
+        c.ask(LAST, "manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
+        upgrade(c, guests, first if order == "manager-first" else last)
         go_back_and_forth(c, guests)
 
-        c.wait(lambda: any("switch-format" in it for it in c.ask(NEXT, "status")["notes"]))
-        assert c.ask(NEXT, "cluster", "switch-format") == {"format": 12}
-        assert c.ask(NEXT, "status")["releases"]["format"] == 12
+        c.wait(lambda: any("switch-format" in it for it in c.ask(THIS, "status")["notes"]))
+        assert c.ask(THIS, "cluster", "switch-format") == {"format": 12}
+        assert c.ask(THIS, "status")["releases"]["format"] == 12
         for guest in guests:
             guest.await_progress()
         say("the cluster has switched, so its servers serve only the new format")
 
         for guest in guests:
             guest.reconnects = True
-        check_switch_is_final(c)
+        if not STANDBYS:
+            check_switch_is_final(c)
         for guest in guests:
             guest.finish()
         say("ok;", sum(guest.steps for guest in guests), "writes, and as many checked reads")
 
 
 if __name__ == "__main__":
-    if sys.argv[1:] not in (["manager-first"], ["manager-last"]):
+    if sys.argv[1:2] not in (["manager-first"], ["manager-last"]) or sys.argv[2:] not in ([], ["standbys"]):
         sys.exit(__doc__)
     main(sys.argv[1])

@@ -1,6 +1,6 @@
-//! Builds the commands of other releases, which the tests of upgrades run beside this build.
+//! Builds the commands of earlier releases, which the tests of upgrades run beside this build.
 //!
-//! Their source comes from this repository's history or from a patch, so that the product has no code of them.
+//! Their source comes from this repository's history, so that the product has no code of them.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,41 +8,34 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::{cargo, output, root, run, target};
+use crate::{cargo, output, run, target};
 
 /// A release that the tests need.
 struct Release {
     name: &'static str,
-    source: Source,
+    commit: &'static str,
     /// The environment variable in which the tests find its command. If that names one already, nothing is built.
     variable: &'static str,
-}
-
-#[derive(Clone, Copy)]
-enum Source {
-    Commit(&'static str),
-    /// This tree, with these changes.
-    Patch(&'static str),
 }
 
 const RELEASES: [Release; 3] = [
     // `stonework upgrade` copies volumes from it.
     Release {
         name: "0.1",
-        source: Source::Commit("1c2f3c5b7d1fee0f89f290b12f9a801f2ee5e56c"),
+        commit: "1c2f3c5b7d1fee0f89f290b12f9a801f2ee5e56c",
         variable: "STONEWORK_OLD_BINARY",
     },
-    // Its data must open as it is.
+    // Its data must open as it is, and its nodes must be named as mismatched.
     Release {
         name: "0.2",
-        source: Source::Commit("df0ac033a254f751d705d2efe53ae85c827e9136"),
-        variable: "STONEWORK_LAST_RELEASE",
+        commit: "df0ac033a254f751d705d2efe53ae85c827e9136",
+        variable: "STONEWORK_RELEASE_0_2",
     },
-    // It must work beside this build, though both protocols differ.
+    // Its data must open as it is, and its nodes must work beside this build's.
     Release {
-        name: "next",
-        source: Source::Patch("lab/next_release.patch"),
-        variable: "STONEWORK_NEXT_RELEASE",
+        name: "0.3",
+        commit: "739efa1adbb5294eab744984fcbe3f35f2c62312",
+        variable: "STONEWORK_LAST_RELEASE",
     },
 ];
 
@@ -79,27 +72,18 @@ impl Release {
         let directory = self.directory();
         let archive = directory.join("source.tar");
         fs::create_dir_all(&directory)?;
-        // A file that has been removed since the last build could break this one.
-        let _ = fs::remove_dir_all(directory.join("crates"));
-
-        match self.source {
-            Source::Commit(commit) => archive_commit(commit, &archive)?,
-            Source::Patch(_) => archive_tree(&archive)?,
-        }
+        archive_commit(self.commit, &archive)?;
         run(Command::new("tar")
             .args(["--extract", "--file"])
             .arg(&archive)
             .current_dir(&directory))?;
 
-        let mut build = cargo("build --quiet --package stonework --target-dir target");
-        match self.source {
-            Source::Commit(_) => drop(build.arg("--locked")),
-            Source::Patch(patch) => apply(patch, &directory)?,
-        }
-        run(build
-            .env("CARGO_PROFILE_DEV_DEBUG", "false")
-            .env("CARGO_INCREMENTAL", "0")
-            .current_dir(&directory))
+        run(
+            cargo("build --quiet --locked --package stonework --target-dir target")
+                .env("CARGO_PROFILE_DEV_DEBUG", "false")
+                .env("CARGO_INCREMENTAL", "0")
+                .current_dir(&directory),
+        )
     }
 }
 
@@ -110,22 +94,4 @@ fn archive_commit(commit: &str, archive: &Path) -> Result<()> {
         .arg(archive)
         .current_dir(top.trim_end()))
     .context("the source of an earlier release is needed\nhint: `git fetch --unshallow` brings it")
-}
-
-/// Takes the files as they are, committed or not.
-fn archive_tree(archive: &Path) -> Result<()> {
-    run(Command::new("tar")
-        .args(["--create", "--exclude=target", "--file"])
-        .arg(archive)
-        .args(["Cargo.toml", "Cargo.lock", "crates", "docs", "lab", "xtask"]))
-}
-
-fn apply(patch: &str, directory: &Path) -> Result<()> {
-    // Otherwise git would take the paths as relative to this repository.
-    run(Command::new("git")
-        .arg("apply")
-        .arg(root().join(patch))
-        .env("GIT_CEILING_DIRECTORIES", target())
-        .current_dir(directory))
-    .with_context(|| format!("{patch} no longer fits\nhint: make its changes anew, and save them"))
 }

@@ -8,6 +8,7 @@ mod memo;
 mod release;
 mod server;
 mod signed;
+pub mod since_12;
 
 pub use evidence::{Accusation, Misbehaviour, Suspect};
 pub use histogram::Histogram;

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// What this release knows. CONTRIBUTING.md says when the numbers change.
 pub const FORMATS: Formats = Formats {
     oldest: 11,
-    newest: 11,
+    newest: 12,
 };
 
 /// The formats in which a node can talk.

@@ -3,6 +3,7 @@
 //! No format is 0, so a frame without a greeting can be told, and its format named.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_base::since_12::in_format;
 use stonework_base::{FORMATS, Formats};
 
 use crate::message::VERSION;
@@ -35,7 +36,8 @@ pub fn encode_in(
     debug_assert!(FORMATS.contains(format));
     let mut frame = Vec::new();
     let greeted = greeting.map_or(Ok(()), |it| (GREETING, it).serialize(&mut frame));
-    let written = greeted.and_then(|()| (format, message).serialize(&mut frame));
+    let written =
+        greeted.and_then(|()| in_format(format, || (format, message).serialize(&mut frame)));
     written.expect("writing to memory cannot fail");
     frame
 }
@@ -62,7 +64,7 @@ pub fn decode<T: BorshDeserialize>(frame: &[u8]) -> Result<T, BadMessage> {
     if !FORMATS.contains(format) {
         return Err(BadMessage::Version(format));
     }
-    borsh::from_slice(body).map_err(|_| BadMessage::Malformed)
+    in_format(format, || borsh::from_slice(body)).map_err(|_| BadMessage::Malformed)
 }
 
 fn split(mut frame: &[u8]) -> Result<(Option<Greeting>, u8, &[u8]), BadMessage> {

@@ -70,7 +70,7 @@ pub use snapshot::{
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
-pub use stonework_base::{FORMATS, Formats, Histogram, Release};
+pub use stonework_base::{FORMATS, Formats, Histogram, Release, since_12};
 pub use stonework_map::AttachmentId;
 pub use tenancy::{
     Allowance, ApiSecret, ApiTokenView, BearerRequest, ImageView, Scope, SelectedHealth, Selection,

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use stonework_base::FORMATS;
+use stonework_base::since_12::in_format;
 
 use crate::VERSION;
 
@@ -20,19 +21,18 @@ pub enum BadMessage {
 
 pub(crate) fn encode(format: u8, message: &impl BorshSerialize, head: &mut Vec<u8>) {
     debug_assert!(FORMATS.contains(format));
-    (format, message)
-        .serialize(head)
-        .expect("writing to memory cannot fail");
+    in_format(format, || (format, message).serialize(head)).expect("writing to memory cannot fail");
 }
 
 /// The head, and the payload that follows it.
 pub(crate) fn decode<T: BorshDeserialize>(frame: Bytes) -> Result<(T, Bytes), BadMessage> {
-    let mut rest = match &frame[..] {
-        [format, rest @ ..] if FORMATS.contains(*format) => rest,
+    let (format, mut rest) = match &frame[..] {
+        [format, rest @ ..] if FORMATS.contains(*format) => (*format, rest),
         [version, ..] => return Err(BadMessage::Version(*version)),
         [] => return Err(BadMessage::Malformed),
     };
-    let head = T::deserialize(&mut rest).map_err(|_| BadMessage::Malformed)?;
+    let head =
+        in_format(format, || T::deserialize(&mut rest)).map_err(|_| BadMessage::Malformed)?;
     Ok((head, frame.slice(frame.len() - rest.len()..)))
 }
 

@@ -18,10 +18,10 @@ pub use shared::{
 };
 
 /// Names the protocol and its [`VERSION`] in the handshake, so that another release is refused by name.
-pub const PROTOCOL_NAME: &str = "stonework-data/11";
+pub const PROTOCOL_NAME: &str = "stonework-data/12";
 
 /// The same for the format before, while this release knows that too.
-pub const EARLIER_PROTOCOL_NAME: Option<&str> = None;
+pub const EARLIER_PROTOCOL_NAME: Option<&str> = Some("stonework-data/11");
 
 /// The newest format of the frames.
 pub const VERSION: u8 = stonework_base::FORMATS.newest;

@@ -1,7 +1,7 @@
 //! What nodes send each other. Whatever decodes also encodes to the same bytes.
 
 use bytes::Bytes;
-use stonework_control::{Greeting, Switch, message as control};
+use stonework_control::{FORMATS, Greeting, Switch, message as control};
 use stonework_map::{CatalogChange, Code, NodeKey, Parts, Rows, Signed};
 use stonework_seal::EntrySeal;
 use stonework_wire::{
@@ -33,10 +33,10 @@ fn frame(encode: impl FnOnce(&mut Vec<u8>) -> Bytes) -> Vec<u8> {
 fn run_wire(input: &[u8]) {
     let bytes = Bytes::copy_from_slice(input);
     if let Ok(request) = Request::decode(bytes.clone()) {
-        assert_eq!(frame(|head| request.encode(head)), input);
+        assert_eq!(frame(|head| request.encode_in(input[0], head)), input);
     }
     if let Ok(response) = Response::decode(bytes) {
-        assert_eq!(frame(|head| response.encode(head)), input);
+        assert_eq!(frame(|head| response.encode_in(input[0], head)), input);
     }
 }
 
@@ -146,7 +146,9 @@ fn run_control(input: &[u8]) {
         return;
     };
     assert!(speaker.to_string().is_ascii());
-    let (format, greeting) = (control::VERSION, greeting.as_ref());
+    let greeting = greeting.as_ref();
+    // The format follows the greeting.
+    let format = input[control::encode_in(control::VERSION, greeting, &()).len() - 1];
     if let Ok(request) = control::decode::<control::Request>(input) {
         assert_eq!(control::encode_in(format, greeting, &request), input);
     }
@@ -157,14 +159,21 @@ fn run_control(input: &[u8]) {
 
 /// The messages by which the format is pinned, which include signed records.
 fn control_seeds() -> Vec<Vec<u8>> {
-    let pinned = include_str!("../../../crates/control/tests/format.txt").lines();
+    let added = include_str!("../../../crates/control/tests/format-12.txt").lines();
+    let pinned = (include_str!("../../../crates/control/tests/format-11.txt").lines()).chain(added);
     let bodies = pinned.filter_map(|line| hex::decode(line).ok());
     let switch = Signed::new(Switch { format: 12 }, &NodeKey::from_seed([1; 32]));
     let request = control::Request::Rows { from: 1 };
     let greeted = [None, Some(switch)]
         .map(|it| control::encode_in(control::VERSION, Some(&Greeting::new(it)), &request));
     bodies
-        .flat_map(|body| [[&[control::VERSION], &body[..]].concat(), body])
+        .flat_map(|body| {
+            [
+                [&[FORMATS.oldest], &body[..]].concat(),
+                [&[FORMATS.newest], &body[..]].concat(),
+                body,
+            ]
+        })
         .chain(greeted)
         .collect()
 }
