@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures::lock::Mutex;
 use smallvec::SmallVec;
 use stonework_catalog::Catalogs;
 use stonework_map::{
@@ -15,7 +14,7 @@ use stonework_map::{
 };
 use stonework_mutant::mutant;
 use stonework_segment::Segments;
-use stonework_task::{Session, first};
+use stonework_task::{Mutex, Session, first};
 use stonework_wire::Priority;
 
 use crate::backend::{Backend, Servers};

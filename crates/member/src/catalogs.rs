@@ -11,11 +11,10 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::lock::{Mutex, MutexGuard};
 use stonework_catalog::{Node, NodeStore, Nodes};
 use stonework_map::{CatalogRoot, Digest, GroupId, VolumeId};
 use stonework_storage::{Change, Key};
-use stonework_task::Unavailable;
+use stonework_task::{Mutex, MutexGuard, Unavailable};
 use stonework_wire::{Refusal, Reply};
 
 use crate::call::Call;

@@ -13,11 +13,10 @@ use std::future::pending;
 
 use futures::FutureExt;
 use futures::future::maybe_done;
-use futures::lock::Mutex;
 use stonework_log::confirm_current;
 use stonework_map::{Credentials, Petition};
 use stonework_mutant::mutant;
-use stonework_task::{Session, Signal, first};
+use stonework_task::{Mutex, Session, Signal, first};
 
 use crate::committing::commit::Committer;
 use crate::petitions::forwarding::may_read;
@@ -82,7 +81,7 @@ impl Follower {
     /// Ends once the session's commit has every write that was acknowledged, or read, before this call.
     async fn catch_up(&self) {
         let arrival = self.begun_checks.get();
-        mutant!(joins_begun_check => let arrival = arrival.saturating_sub(self.ended_check.try_lock().is_none().into()));
+        mutant!(joins_begun_check => let arrival = arrival.saturating_sub(self.ended_check.is_locked().into()));
         let mut ended = self.ended_check.lock().await;
         if *ended > arrival {
             return;

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join, join_all, maybe_done, try_join_all};
-use futures::lock::Mutex;
 use stonework_index::{Fate, Stamp};
 use stonework_log::replica::BLOCK_SECTORS;
 use stonework_log::{Lookout, SharedLog};
 use stonework_map::{BLOCK_BYTES, Grain, Grant, LogId, NodeKey, Petition, SECTOR_BYTES, Signed};
 use stonework_mutant::mutant;
-use stonework_task::{Session, Signal, Window, first};
+use stonework_task::{Mutex, Session, Signal, Window, first};
 use stonework_wire::{Ask, Sectors};
 
 use super::overlay::{Overlay, edges, filled, sectors_of, touched};

@@ -14,9 +14,9 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use futures::lock::Mutex;
 use stonework_map::BLOCK_BYTES;
 use stonework_mutant::mutant;
+use stonework_task::Mutex;
 
 use crate::Error;
 use crate::writing::extents::{Extent, Place};

@@ -165,6 +165,22 @@ fn a_follower_does_not_join_a_check_that_began_before_its_request() {
     });
 }
 
+/// Each check's answers are held until another read has arrived, so there is always one that needs the next check.
+#[test]
+fn a_followers_read_is_not_starved_by_later_ones() {
+    Story::tell(|story| {
+        let [_, reader] = with_a_reader(story);
+        let mut answers = story.hold_for(reader, Site::Answer, Story::ALL);
+        let early = [(); 3].map(|()| story.read(reader, 0));
+        for _ in 0..4 {
+            let next = story.hold_for(reader, Site::Answer, Story::ALL);
+            story.go(std::mem::replace(&mut answers, next));
+            story.read(reader, 0);
+        }
+        early.into_iter().for_each(|read| story.must_succeed(read));
+    });
+}
+
 #[test]
 fn a_commit_that_began_before_a_followers_petition_does_not_serve_it() {
     for site in [Site::Amend, Site::Submit] {
