@@ -86,6 +86,10 @@ impl Tree {
 
     /// The tree of the commit that was prepared on this one, and has changed these lines.
     pub fn heir(&self, record: Verified<Volume>, lines: &[Line], flattened_blocks: u64) -> Self {
+        // The cache has the ancestors' lines and pages, which a flattened clone may no longer read.
+        if record.view.inherits != self.view().inherits && !mutant!(keeps_inherited_lines) {
+            return self.stranger(record);
+        }
         self.is_superseded.set(true);
         for line in lines {
             if line.live.is_empty() {

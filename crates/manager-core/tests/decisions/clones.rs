@@ -279,6 +279,53 @@ fn a_clone_is_flattened_whether_it_is_detached_held_or_shared() {
         .for_each(|it| check(&mut world, A, it, &[1; 1024]));
 }
 
+/// A trim and a write, which lie on different levels of the index, together hide a leaf. A flattening does not enter
+/// it, so the pointer to it outlasts the right to read it.
+#[test]
+fn a_holder_commits_over_a_hidden_leaf_of_the_clone_that_it_has_flattened() {
+    const EDGE: u64 = 256 * MIB;
+    let mut world = World::new(6);
+    world.create_on(A, "image", 4 * EDGE);
+    let scatter = |world: &mut World, name, bytes: std::ops::Range<u64>, step, byte| {
+        let data = bytes::Bytes::from(vec![byte; BLOCK_BYTES]);
+        let writes = Vec::from_iter(bytes.step_by(step * BLOCK_BYTES).map(|offset| {
+            let data = data.clone();
+            world.request(A, name, Request::Write { offset, data })
+        }));
+        (writes.into_iter()).for_each(|it| _ = world.wait_for(it).unwrap());
+    };
+    scatter(&mut world, "image", EDGE..EDGE + MIB, 2, 1);
+    scatter(&mut world, "image", EDGE + MIB..EDGE + 80 * MIB, 4, 1);
+    world.snap("image@early");
+
+    let (offset, length) = (EDGE - MIB, MIB + MIB / 2);
+    let trim = world.request(A, "image", Request::Trim { offset, length });
+    world.wait_for(trim).unwrap();
+    scatter(&mut world, "image", EDGE + MIB / 2..EDGE + MIB, 1, 2);
+    world.snap("image@1");
+
+    clone(&mut world, "image@1", "guest").unwrap();
+    open(&mut world, A, "guest");
+    flatten(&mut world, "guest", false).unwrap();
+    world.run_until(|it| !it.record("guest").view.inherits);
+    world.run(5 * SECOND);
+
+    scatter(&mut world, "guest", EDGE + MIB / 2..EDGE + MIB, 2, 3);
+    for byte in 3..6 {
+        let elsewhere = EDGE + 100 * MIB..EDGE + 200 * MIB;
+        scatter(&mut world, "guest", elsewhere, 8, byte);
+        let commit = world.begin(A, "guest", volume::Holder::commit);
+        let end = world.now + 60 * SECOND;
+        world.run_until(|it| commit.is_finished() || it.now > end);
+        assert!(
+            commit.is_finished(),
+            "a promise is broken: a commit does not end"
+        );
+    }
+    let firsts = [0, MIB / 2, MIB / 2 + BLOCK, MIB].map(|at| world.read(A, "guest", EDGE + at));
+    assert_eq!(firsts, [0, 3, 2, 1].map(Ok));
+}
+
 #[test]
 fn a_flattening_spreads_an_image_over_all_the_groups_of_its_clone() {
     let mut world = with_image(World::new(6), 48);
