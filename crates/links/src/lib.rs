@@ -1,7 +1,10 @@
 //! Carries a [`Driver`]'s requests to servers over TLS links, inside the caller's event loop.
 //!
 //! A server is dialled when there is first something to send to it, and the driver is told which
-//! servers are out of reach. Any request may be dropped, because the driver sends it again.
+//! servers are out of reach.
+//!
+//! **Invariant.** A request that a task awaits is lost only with its link, or while its server has none. When that
+//! link has a successor, the driver is told, and asks the server about all its requests at once.
 //!
 //! A megabyte of columns ahead of it on a link would delay a small write by milliseconds. So each
 //! server has two links: one for `Put`s and background requests, and one for all else. The first is dialled
@@ -11,7 +14,6 @@
 //! overloaded network until nothing else got through. So a small *reminder* goes in place of each copy, on the
 //! same link. A link keeps its order both ways, so the server can tell whether the request is really lost.
 
-mod early;
 mod overflow;
 mod stalled;
 mod trickle;
@@ -21,7 +23,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stonework_map::{Misbehaviour, NodeKey, ServerId};
 use stonework_net::{Error, Event, LinkId, Links, Options};
 use stonework_task::Driver;
@@ -29,9 +31,7 @@ use stonework_wire::{
     Body, EARLIER_PROTOCOL_NAME, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, Response,
 };
 
-use crate::early::EarlyRequests;
 use crate::overflow::Overflow;
-use crate::stalled::StalledLinks;
 use crate::trickle::Trickle;
 
 /// Reads go round a server that is down, so nothing else may ever find out that it is back. Each such
@@ -55,6 +55,8 @@ const BULK_TURN_BYTES: usize = 64 << 10;
 pub struct ServerLinks {
     lanes: [Lane; 2],
     trickle: Trickle,
+    /// The requests that have not taken their usual lane. A reminder must follow its request on the same link.
+    detours: FxHashSet<u64>,
     /// The moment at which the driver's time is zero.
     origin: Instant,
     /// The servers whose last link has failed.
@@ -63,8 +65,6 @@ pub struct ServerLinks {
     /// When the next of those that are down is dialled, and the last that was.
     probe_at: Instant,
     probed: ServerId,
-    /// A buffer for the encoded request, without its payload.
-    head: Vec<u8>,
     sent: u64,
     /// The highest id so far. The driver's ids rise, so a request with a higher one is new.
     highest_id: u64,
@@ -77,18 +77,10 @@ pub struct ServerLinks {
 struct Lane {
     links: Links,
     overflow: Overflow,
-    early: EarlyRequests,
-    stalled: StalledLinks,
-    /// Where this turn's requests for each server go.
-    routes: FxHashMap<ServerId, Route>,
-}
-
-#[derive(Clone, Copy)]
-enum Route {
-    Link(LinkId),
-    Stalled,
-    /// The lane waits before it dials the server again.
-    Away,
+    /// The servers whose link has ended, and has no successor yet.
+    interrupted: FxHashSet<ServerId>,
+    /// Where this turn's requests for each server go. There is no link while the lane waits to dial it again.
+    routes: FxHashMap<ServerId, Option<LinkId>>,
 }
 
 impl ServerLinks {
@@ -103,20 +95,19 @@ impl ServerLinks {
             io::Result::Ok(Lane {
                 links: Links::new(registry, key, options)?,
                 overflow: Overflow::default(),
-                early: EarlyRequests::default(),
-                stalled: StalledLinks::default(),
+                interrupted: FxHashSet::default(),
                 routes: FxHashMap::default(),
             })
         };
         Ok(Self {
             lanes: [lane()?, lane()?],
             trickle: Trickle::default(),
+            detours: FxHashSet::default(),
             origin,
             down: BTreeSet::new(),
             avoided: BTreeSet::new(),
             probe_at: origin,
             probed: ServerId::default(),
-            head: Vec::new(),
             sent: 0,
             highest_id: 0,
             bulk_received_bytes: 0,
@@ -147,22 +138,24 @@ impl ServerLinks {
     /// Sets the driver's time, and gives it what has arrived.
     pub fn receive(&mut self, driver: &Driver, now: Instant) {
         driver.set_time(self.time_at(now));
-        while let Some(event) = self.lanes[URGENT].poll_event(&mut self.head, now) {
-            self.handle_link_event(driver, event);
+        while let Some(event) = self.lanes[URGENT].links.poll_event(now) {
+            self.handle_link_event(driver, URGENT, event);
         }
         while self.bulk_received_bytes < self.bulk_turn_bytes
-            && let Some(event) = self.lanes[BULK].poll_event(&mut self.head, now)
+            && let Some(event) = self.lanes[BULK].links.poll_event(now)
         {
             if let Event::Frame { frame, .. } = &event {
                 self.bulk_received_bytes += frame.len();
             }
-            self.handle_link_event(driver, event);
+            self.handle_link_event(driver, BULK, event);
         }
     }
 
     /// Takes all the driver's requests, and writes each socket at most once.
     pub fn send(&mut self, driver: &Driver, now: Instant) {
-        self.trickle.advance(|id| driver.is_awaited(id), now);
+        if self.trickle.advance(now) {
+            self.detours.retain(|&id| driver.is_awaited(id));
+        }
         let mut is_busy = false;
         while let Some((server, request)) = driver.poll_request() {
             is_busy = true;
@@ -231,40 +224,40 @@ impl ServerLinks {
         self.probe_at = now + PROBE_INTERVAL / absent().count().max(1) as u32;
         if let Some(server) = next {
             self.probed = server;
-            self.lanes[URGENT].route(driver, server, now);
+            self.lanes[URGENT].route(driver, server);
         }
     }
 
     fn queue(&mut self, driver: &Driver, server: ServerId, mut request: Request, now: Instant) {
         let is_bulk =
             request.priority == Priority::Background || matches!(request.body, Body::Put { .. });
-        let is_bulk = is_bulk
-            && !match request.id > self.highest_id {
-                true => self.trickle.takes(server, &request),
-                false => self.trickle.has_taken(request.id),
-            };
-        if request.id <= self.highest_id && driver.is_repeat(request.id) {
+        let (id, is_new) = (request.id, request.id > self.highest_id);
+        let prefers_detour = match is_new {
+            true => is_bulk && self.trickle.takes(server, &request),
+            false => self.detours.contains(&id),
+        };
+        if !is_new && driver.is_repeat(id) {
             (request.body, request.payload) = (Body::Reminder, Bytes::new());
         }
-        self.highest_id = self.highest_id.max(request.id);
+        self.highest_id = self.highest_id.max(id);
 
         // The two lanes find a server that has come back at different moments. Until both have, the
         // first carries everything.
-        for lane in if is_bulk {
-            [BULK, URGENT]
-        } else {
-            [URGENT, BULK]
-        } {
-            let lane = &mut self.lanes[lane];
-            match lane.route(driver, server, now) {
-                Route::Link(link) => return lane.send(link, &request, &mut self.head),
-                Route::Stalled => return,
-                Route::Away => {}
+        for is_detour in [prefers_detour, !prefers_detour] {
+            let lane = &mut self.lanes[if is_bulk != is_detour { BULK } else { URGENT }];
+            if let Some(link) = lane.route(driver, server) {
+                if is_detour {
+                    self.detours.insert(id);
+                } else if prefers_detour {
+                    self.detours.remove(&id);
+                }
+                return lane.overflow.send(&mut lane.links, link, request, now);
             }
         }
     }
 
-    fn handle_link_event(&mut self, driver: &Driver, event: Event) {
+    fn handle_link_event(&mut self, driver: &Driver, lane: usize, event: Event) {
+        let lane = &mut self.lanes[lane];
         match event {
             Event::Frame {
                 server: Some(server),
@@ -272,7 +265,7 @@ impl ServerLinks {
                 ..
             } if !self.avoided.contains(&server) => {
                 // One lane may have failed while the other goes on.
-                self.mark_up(driver, server);
+                self.mark_up(driver, server, false);
                 match Response::decode(frame) {
                     Ok(response) => driver.handle_response(server, response),
                     Err(_) => driver.context().accuse(server, Misbehaviour::Malformed),
@@ -281,20 +274,28 @@ impl ServerLinks {
             Event::Up {
                 server: Some(server),
                 ..
-            } => self.mark_up(driver, server),
+            } => {
+                let is_successor = lane.interrupted.remove(&server);
+                self.mark_up(driver, server, is_successor);
+            }
             Event::Down {
+                link,
                 server: Some(server),
                 error,
-                ..
-            } => self.handle_failure(driver, server, &error),
+            } => {
+                lane.overflow.forget(link);
+                lane.interrupted.insert(server);
+                self.handle_failure(driver, server, &error);
+            }
             _ => {}
         }
     }
 
-    /// The driver hears only of links that come back. Requests that were sent while a link was first
+    /// The driver hears only of links that follow others. Requests that were sent while a link was first
     /// being made have waited in its queue, and need not be sent again.
-    fn mark_up(&mut self, driver: &Driver, server: ServerId) {
-        if self.down.remove(&server) && !self.avoided.contains(&server) {
+    fn mark_up(&mut self, driver: &Driver, server: ServerId, is_successor: bool) {
+        let was_down = self.down.remove(&server);
+        if (was_down || is_successor) && !self.avoided.contains(&server) {
             tracing::debug!("server {server} is within reach again");
             driver.handle_link_up(server);
         }
@@ -327,36 +328,9 @@ impl ServerLinks {
 }
 
 impl Lane {
-    fn send(&mut self, link: LinkId, request: &Request, head: &mut Vec<u8>) {
-        let Some(format) = self.links.format(link) else {
-            return self.early.hold(link, request);
-        };
-        head.clear();
-        let tail = request.encode_in(format, head);
-        (self.overflow).send(&mut self.links, link, request.id, (head, tail));
-    }
-
-    fn poll_event(&mut self, head: &mut Vec<u8>, now: Instant) -> Option<Event> {
-        let event = self.links.poll_event(now)?;
-        match event {
-            Event::Up { link, .. } => {
-                (self.early.take(link).iter()).for_each(|request| self.send(link, request, head))
-            }
-            Event::Down { link, .. } => drop(self.early.take(link)),
-            _ => {}
-        }
-        Some(event)
-    }
-
-    fn route(&mut self, driver: &Driver, server: ServerId, now: Instant) -> Route {
-        *self.routes.entry(server).or_insert_with(|| {
-            let endpoint = driver.endpoint(server);
-            match endpoint.and_then(|endpoint| self.links.reach(&endpoint)) {
-                Some(link) if self.stalled.has_room(&self.links, link, now) => Route::Link(link),
-                Some(_) => Route::Stalled,
-                None => Route::Away,
-            }
-        })
+    fn route(&mut self, driver: &Driver, server: ServerId) -> Option<LinkId> {
+        let reach = || self.links.reach(&*driver.endpoint(server)?);
+        *self.routes.entry(server).or_insert_with(reach)
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Writes go on without a server that has stalled, while its part of each write piles up on its link.
 //! Every link has a limit of its own, but a whole rack can stall at once. So all stalled links share
-//! one allowance. Once that is used up they are given no more frames, and the tasks retransmit what
-//! they still need. A link that has not stalled is never held back.
+//! one allowance. Once that is used up they are given no more frames, and their requests wait where
+//! they can still be taken back. A link that has not stalled is never held back.
 
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ const MAX_STALLED_BYTES: usize = 32 << 20;
 pub(crate) struct StalledLinks(Vec<LinkId>);
 
 impl StalledLinks {
-    /// Whether the link may be given a turn's frames.
+    /// Whether the link may be given further frames.
     pub(crate) fn has_room(&mut self, links: &Links, link: LinkId, now: Instant) -> bool {
         let is_stalled = |link| {
             links

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use stonework_map::ServerId;
 use stonework_wire::{Body, Request};
 
@@ -20,8 +20,6 @@ const OVERHEAD_BYTES: usize = 4 << 10;
 pub(crate) struct Trickle {
     period_end: Option<Instant>,
     spent_bytes: FxHashMap<ServerId, usize>,
-    /// A reminder must follow its request on the same link.
-    taken: FxHashSet<u64>,
 }
 
 impl Trickle {
@@ -30,20 +28,16 @@ impl Trickle {
         let has_large_response = matches!(request.body, Body::Get { .. } | Body::GetPart { .. });
         let spent_bytes = self.spent_bytes.entry(server).or_default();
         *spent_bytes += request.payload.len() + OVERHEAD_BYTES;
-        let fits = *spent_bytes <= MAX_PERIOD_BYTES && !has_large_response;
-        fits && self.taken.insert(request.id)
+        *spent_bytes <= MAX_PERIOD_BYTES && !has_large_response
     }
 
-    pub(crate) fn has_taken(&self, id: u64) -> bool {
-        self.taken.contains(&id)
-    }
-
-    /// Begins the next period, if that is due.
-    pub(crate) fn advance(&mut self, is_awaited: impl Fn(u64) -> bool, now: Instant) {
-        if self.period_end.is_none_or(|end| end <= now) {
+    /// Begins the next period if that is due, and says whether it has.
+    pub(crate) fn advance(&mut self, now: Instant) -> bool {
+        let is_due = self.period_end.is_none_or(|end| end <= now);
+        if is_due {
             self.period_end = Some(now + PERIOD);
             self.spent_bytes.clear();
-            self.taken.retain(|&id| is_awaited(id));
         }
+        is_due
     }
 }

@@ -11,6 +11,7 @@ use stonework_task::{Driver, Session, Task};
 use stonework_wire::*;
 
 const SERVER: ServerId = ServerId(1);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Rig {
     poll: mio::Poll,
@@ -27,6 +28,8 @@ struct Rig {
     in_progress: Vec<(LinkId, u64)>,
     /// What the driver's clock is ahead of the links'.
     skipped: Duration,
+    /// What the links' clock is ahead of the true one.
+    links_skipped: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +37,7 @@ enum Conduct {
     Prompt,
     Slow,
     Deaf,
+    DeafOn(LinkId),
     Garbling,
 }
 
@@ -55,7 +59,16 @@ impl Rig {
             conduct: Conduct::Prompt,
             in_progress: Vec::new(),
             skipped: Duration::ZERO,
+            links_skipped: Duration::ZERO,
         }
+    }
+
+    /// The driver's clock stands still, so a request that is lost in silence is never sent again.
+    fn without_timers() -> Self {
+        let (mut rig, key) = (Self::new(), NodeKey::from_seed([1; 32]));
+        let origin = Instant::now() + Duration::from_secs(86_400);
+        rig.links = ServerLinks::new(rig.poll.registry(), &key, origin).unwrap();
+        rig
     }
 
     fn begin(&self, priority: Priority) -> Task<()> {
@@ -82,14 +95,16 @@ impl Rig {
 
     fn run_until(&mut self, mut condition: impl FnMut(&Self) -> bool) {
         let mut events = mio::Events::with_capacity(16);
+        let deadline = Instant::now() + PATIENCE;
         while !condition(self) {
+            assert!(Instant::now() < deadline, "a request is lost");
             self.poll
                 .poll(&mut events, Some(Duration::from_millis(1)))
                 .unwrap();
             for event in &events {
                 assert!(self.links.handle_event(event) || self.server.handle_event(event));
             }
-            let now = Instant::now();
+            let now = Instant::now() + self.links_skipped;
             self.links.receive(&self.driver, now);
             self.driver.set_time(self.links.time_at(now) + self.skipped);
             self.driver.run();
@@ -108,6 +123,7 @@ impl Rig {
             self.bodies.push(body.clone());
             match (self.conduct, body) {
                 (Conduct::Deaf, _) => {}
+                (Conduct::DeafOn(deaf), _) if deaf == link => {}
                 _ if self.in_progress.contains(&(link, id)) => {}
                 (_, Body::Reminder) => self.respond(link, id, Err(Refusal::Lost)),
                 (Conduct::Slow, _) => self.in_progress.push((link, id)),
@@ -290,5 +306,39 @@ fn a_request_that_a_link_has_swallowed_or_taken_with_it_is_sent_again() {
         }
         rig.run_until(|_| task.is_finished());
         assert_eq!(rig.copies(), 2);
+    }
+}
+
+#[test]
+fn no_awaited_request_is_dropped_however_many_wait_for_a_link() {
+    for is_up in [false, true] {
+        let mut rig = Rig::without_timers();
+        if is_up {
+            rig.ask(Priority::Guest);
+        }
+        let sizes = [1 << 20; 80].into_iter().chain([0; 1000]);
+        let tasks = Vec::from_iter(sizes.map(|bytes| rig.begin_with(Priority::Guest, bytes)));
+        rig.run_until(|_| tasks.iter().all(Task::is_finished));
+        assert_eq!(rig.bodies.len(), tasks.len() + usize::from(is_up));
+    }
+}
+
+#[test]
+fn the_requests_of_a_silent_link_are_sent_again_as_soon_as_it_is_replaced() {
+    for priority in [Priority::Guest, Priority::Background] {
+        let mut rig = Rig::without_timers();
+        rig.ask(priority);
+        let silent = rig.arrivals[0];
+        rig.conduct = Conduct::DeafOn(silent);
+
+        let mut tasks = Vec::new();
+        while rig.arrivals.last() == Some(&silent) {
+            rig.links_skipped += Duration::from_secs(1);
+            let earlier = rig.bodies.len();
+            tasks.push(rig.begin(priority));
+            rig.run_until(|rig| rig.bodies.len() > earlier);
+        }
+        rig.run_until(|_| tasks.iter().all(Task::is_finished));
+        assert!(tasks.len() > 1 && !rig.driver.context().is_down(SERVER));
     }
 }

@@ -1,8 +1,11 @@
 //! The requests that wait for an answer, and their retransmission.
 //!
-//! A request that has no answer may be lost, but more often it waits in a queue, which copies would only
-//! lengthen. So it is sent again only if its server has answered a later one and is not still at earlier ones,
-//! or if it is the latest that the server has left unanswered. The answer to that one then releases the rest.
+//! A link delivers a request or ends, and all that wait for a server are sent again as soon as it has a new link.
+//! So the timers here are only for what a server has swallowed, and to find a link that has died in silence.
+//!
+//! A silent server is asked again only about its latest request. Once it has answered that or a later one, it is
+//! asked about all the earlier ones together. None waits for another's repetition, and a real link carries only a
+//! [reminder](Body::Reminder) for each.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -16,10 +19,9 @@ use stonework_map::ServerId;
 use stonework_wire::{Body, Priority, Refusal, Reply, Request, Response};
 
 use crate::pauses::Pauses;
-use crate::replies::Replies;
 use crate::{Answer, SendMark, Session, Time};
 
-/// Links are reliable until they break, so a request is lost only with its link or a full queue.
+/// The longest is less than a link bears of silence, since a link is judged only while it is wanted.
 const FIRST_RESEND: Duration = Duration::from_secs(1);
 const LONGEST_RESEND: Duration = Duration::from_secs(4);
 
@@ -27,7 +29,11 @@ const LONGEST_RESEND: Duration = Duration::from_secs(4);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 
-/// The ages of the waiting reads are kept for this long for each call, since they take a look at every one.
+/// A server counts as answering for this long after a reply. That is longer than a read takes to give up and
+/// begin again, so the late replies to one attempt keep the next one waiting.
+const SILENCE: Duration = Duration::from_secs(7);
+
+/// Looks at all the calls are this far apart for each call, so that they take little of an overloaded thread.
 const SURVEY_INTERVAL_PER_CALL: Duration = Duration::from_micros(2);
 
 /// A request's body and payload.
@@ -148,6 +154,14 @@ fn doubled(first: Duration, times: u32, longest: Duration) -> Duration {
     (first * (1 << times.min(10))).min(longest)
 }
 
+/// What one server has said so far.
+#[derive(Default)]
+struct Heard {
+    /// The highest id that it has granted or refused.
+    highest_id: u64,
+    granted_at: Option<Time>,
+}
+
 pub(crate) struct Calls {
     first_id: u64,
     last_id: u64,
@@ -155,14 +169,14 @@ pub(crate) struct Calls {
     /// Boxed, since the map moves its values about with every change.
     waiting: BTreeMap<u64, Box<Call>>,
     unsent: VecDeque<(ServerId, Request)>,
-    replies: BTreeMap<ServerId, Replies>,
+    heard: FxHashMap<ServerId, Heard>,
     pub pauses: Pauses,
-    /// The highest id that each server has granted or refused.
-    highest_answered: FxHashMap<ServerId, u64>,
     /// When each server's oldest unanswered read was sent, by whether that is a guest's, and when that was so.
     oldest_reads: (FxHashMap<(ServerId, bool), Time>, Time),
     /// No call is due before this.
     next_due: Option<Time>,
+    /// No look for the calls that are due comes before this.
+    next_look: Time,
 }
 
 impl Calls {
@@ -173,11 +187,11 @@ impl Calls {
             highest_sent: last_id,
             waiting: BTreeMap::new(),
             unsent: VecDeque::new(),
-            replies: BTreeMap::new(),
+            heard: FxHashMap::default(),
             pauses: Pauses::default(),
-            highest_answered: FxHashMap::default(),
             oldest_reads: Default::default(),
             next_due: None,
+            next_look: Time::ZERO,
         }
     }
 
@@ -242,7 +256,8 @@ impl Calls {
     }
 
     pub fn is_answering(&self, server: ServerId, now: Time) -> bool {
-        (self.replies.get(&server)).is_some_and(|replies| replies.are_recent(now))
+        let granted_at = self.heard.get(&server).and_then(|it| it.granted_at);
+        granted_at.is_some_and(|at| now < at + SILENCE)
     }
 
     pub fn longest_read(&mut self, server: ServerId, priority: Priority, now: Time) -> Duration {
@@ -265,12 +280,10 @@ impl Calls {
 
     pub fn handle_response(&mut self, server: ServerId, response: Response, now: Time) {
         self.pauses.note_response(server);
-        let highest = self.highest_answered.entry(server).or_default();
-        *highest = response.id.max(*highest);
+        let heard = self.heard.entry(server).or_default();
+        heard.highest_id = heard.highest_id.max(response.id);
         if response.result.is_ok() {
-            (self.replies.entry(server))
-                .and_modify(|replies| replies.note(response.id, now))
-                .or_insert(Replies::new(response.id, now));
+            heard.granted_at = Some(now);
         }
         let Some(call) = self
             .waiting
@@ -339,19 +352,14 @@ impl Calls {
     }
 
     pub fn resend_overdue(&mut self, now: Time) {
-        if self.next_due.is_none_or(|due| due > now) {
+        if self.next_due().is_none_or(|due| due > now) {
             return;
         }
         let unanswered = self.waiting.iter().filter(|(_, call)| call.is_unanswered());
         let latest = FxHashMap::from_iter(unanswered.map(|(&id, call)| (call.server, id)));
         for (&id, call) in self.waiting.iter_mut().filter(|(_, call)| call.due <= now) {
-            let is_queued = || {
-                let is_overtaken =
-                    (self.highest_answered.get(&call.server)).is_some_and(|&it| it >= id);
-                !is_overtaken && latest[&call.server] != id
-                    || (self.replies.get(&call.server)).is_some_and(|it| it.are_before(id, now))
-            };
-            if call.is_unanswered() && is_queued() {
+            let is_overtaken = (self.heard.get(&call.server)).is_some_and(|it| it.highest_id >= id);
+            if call.is_unanswered() && !is_overtaken && latest[&call.server] != id {
                 call.due = now + FIRST_RESEND;
                 continue;
             }
@@ -362,6 +370,7 @@ impl Calls {
         // Each pass looks at every call, so passes keep their distance.
         let earliest = self.waiting.values().map(|call| call.due).min();
         self.next_due = earliest.map(|due| due.max(now + FIRST_RETRY));
+        self.next_look = now + SURVEY_INTERVAL_PER_CALL * self.waiting.len() as u32;
     }
 
     pub fn poll_request(&mut self) -> Option<(ServerId, Request)> {
@@ -380,7 +389,7 @@ impl Calls {
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.next_due
+        self.next_due.map(|due| due.max(self.next_look))
     }
 
     fn wake_by(&mut self, due: Time) {

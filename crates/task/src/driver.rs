@@ -29,7 +29,8 @@ pub type PetitionId = u64;
 /// Owns one thread's tasks.
 ///
 /// In each turn, its owner calls [`Driver::set_time`], passes on all the input at hand, calls
-/// [`Driver::run`], and drains every `poll_*`. Any request may be dropped, because it is sent again.
+/// [`Driver::run`], and drains every `poll_*`. It delivers each request that [is awaited](Driver::is_awaited), or
+/// [says](Driver::handle_link_up) that it may not have. One that is lost in silence waits seconds for its repetition.
 pub struct Driver {
     /// Waits between turns for a task that another thread wakes, and then causes a turn with the waker.
     listener: Cell<Option<LocalBoxFuture<'static, ()>>>,
@@ -157,15 +158,11 @@ impl Driver {
         }
     }
 
-    /// The link to the server is up. What was lost with an earlier link is sent again.
+    /// A link to the server is up, after one that may have lost requests. All that wait for it are sent again.
     pub fn handle_link_up(&self, server: ServerId) {
-        if self.context.0.down.borrow_mut().remove(&server) {
-            self.context
-                .0
-                .calls
-                .borrow_mut()
-                .resend_to(server, self.context.now());
-        }
+        let shared = &self.context.0;
+        shared.down.borrow_mut().remove(&server);
+        (shared.calls.borrow_mut()).resend_to(server, self.context.now());
     }
 
     /// Takes the outcome of a petition. Each must get one, sooner or later.

@@ -19,7 +19,6 @@ mod driver;
 mod endpoints;
 mod mutex;
 mod pauses;
-mod replies;
 mod round;
 mod session;
 mod signal;

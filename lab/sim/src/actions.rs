@@ -271,7 +271,13 @@ impl World {
             Action::Tidy => self.heartbeats(true),
             Action::Admit => self.heartbeats(false),
             Action::Cut => self.network.cut_off = [any].into(),
-            Action::Mend => self.network.cut_off.clear(),
+            Action::Mend => {
+                // A real link may outlast a cut, or be dialled anew.
+                let cut_off = std::mem::take(&mut self.network.cut_off);
+                if self.network.weather.has_jitter && self.rng.random() {
+                    self.redial(cut_off.first().copied().unwrap_or(any));
+                }
+            }
             Action::Corrupt => {
                 let (victim, lie) = (self.victim()?, self.pick(Lie::ALL)?);
                 self.corrupt(victim, lie);

@@ -288,6 +288,11 @@ impl Network {
         self.schedule(now + delay, event);
     }
 
+    /// Loses the requests and responses that are on their way to and from this server.
+    pub fn break_links(&mut self, server: ServerId) {
+        (self.queue).retain(|_, event| event.is_long_polls() || event.server() != Some(server));
+    }
+
     /// With jitter, how long some work within a node takes.
     pub fn jitter(&mut self) -> Option<Duration> {
         self.weather
