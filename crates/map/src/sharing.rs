@@ -36,10 +36,35 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// The bits that are set in the id of each claim that is [bound to a key](Self::incarnation_for).
+    const BOUND_TO_KEY: u64 = 0xf << 60;
+
     /// Stands for the process in [`Grants::fenced`], once another has replaced it. A liar chooses its
     /// incarnation, so the highest bit keeps this apart from the id of every attachment.
     pub fn id(&self) -> AttachmentId {
         AttachmentId(self.incarnation.0 as u64 | 1 << 63)
+    }
+
+    /// The incarnation with which a process of this node claims.
+    ///
+    /// A holder's incarnation is in its volume's record. If a reader could claim with the same [id](Self::id), and
+    /// then replace that claim, the record would void the holder's. So the id is a hash of the node's key and of
+    /// the incarnation's other half, and no other node finds an incarnation that gives it the same.
+    pub fn incarnation_for(key: &PublicKey, random: u128) -> Incarnation {
+        let salt = (random >> 64) as u64;
+        let hash = blake3::Hasher::new_derive_key("stonework 1 claim")
+            .update(&key.0)
+            .update(&salt.to_le_bytes())
+            .finalize();
+        let id = u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) | Self::BOUND_TO_KEY;
+        Incarnation(u128::from(salt) << 64 | u128::from(id))
+    }
+
+    /// Whether the id cannot be that of [another node's claim](Self::incarnation_for). Release 0.3.0 draws all of an
+    /// incarnation at random, and draws again if its claim is not taken.
+    pub fn may_be_made_by(&self, key: &PublicKey) -> bool {
+        self.id().0 & Self::BOUND_TO_KEY != Self::BOUND_TO_KEY
+            || self.incarnation == Self::incarnation_for(key, self.incarnation.0)
     }
 }
 

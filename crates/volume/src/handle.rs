@@ -388,7 +388,7 @@ impl State {
     async fn claim(&self) {
         // A log without room can still be read if quorums are silent, so that opening waits until they have answered.
         let opens = self.role.get() == Role::Holder && self.session().newest().log.quota_bytes > 0;
-        let has_predecessor = self.manager.claim(opens).await;
+        let has_predecessor = self.manager.claim(&self.key.public(), opens).await;
         self.enter(Mode::Waiting);
         if !has_predecessor || self.role.get() != Role::Sharer || mutant!(keeps_predecessors_log) {
             return;

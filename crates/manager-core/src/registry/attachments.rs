@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use stonework_control::{Attachment, AttachmentId, Capability};
 use stonework_ledger::next::{claim, grant};
 use stonework_map::{
-    Access, Credentials, Grant, Incarnation, Mode, PinId, PublicKey, Volume, VolumeId,
+    Access, Claim, Credentials, Grant, Incarnation, Mode, PinId, PublicKey, Volume, VolumeId,
 };
+use stonework_mutant::mutant;
 
 use super::{AttachmentEntry, Event, Registry, next};
 use crate::audit::audit;
@@ -163,8 +164,7 @@ impl Registry {
         let AttachmentEntry { volume, access, .. } = self.forget_attachment(id);
         let entry = self.want(volume);
         entry.ended_attachments.push(id);
-        entry.needs_fence |=
-            access.may_write() && !stonework_mutant::mutant!(detaches_without_close);
+        entry.needs_fence |= access.may_write() && !mutant!(detaches_without_close);
     }
 
     /// The caller proposes the record that voids the last process, if there was one. Returns whether the claim is taken.
@@ -176,7 +176,8 @@ impl Registry {
     ) -> bool {
         let entry = &self.state.attachments[&id];
         let volume = self.state.volume(entry.volume);
-        let Some(claim) = claim(volume, entry.claim, incarnation, after) else {
+        let claim = claim(volume, entry.claim, incarnation, after);
+        let Some(claim) = claim.filter(|it| self.has_own_id(id, it)) else {
             return false;
         };
         let volume = volume.id;
@@ -185,6 +186,30 @@ impl Registry {
             (self.state.volumes.edit(&volume).ended_attachments).push(last.id());
         }
         true
+    }
+
+    /// Whether the end of this attachment's claim would void no other attachment's process.
+    fn has_own_id(&self, id: AttachmentId, claim: &Claim) -> bool {
+        let AttachmentEntry { volume, node, .. } = &self.state.attachments[&id];
+        let key = &self.nodes[node].key;
+        // A holder of release 0.3.0 has not bound its claim to its key. After a restore, only the record may have it.
+        let holder = self.volume_attachments[volume].writers.first();
+        let noted = holder.filter(|it| **it != id);
+        let noted = noted.map(|it| self.state.attachments[it].claim.incarnation);
+        let user = self.state.volume(*volume).user.filter(|it| it.key != *key);
+        let mut shown = noted.into_iter().chain(user.map(|it| it.incarnation));
+        let is_holders = shown.any(|incarnation| {
+            Claim {
+                incarnation,
+                ..*claim
+            }
+            .id()
+                == claim.id()
+        });
+        if is_holders && !mutant!(takes_old_holders_claim) {
+            return false;
+        }
+        claim.may_be_made_by(key) || mutant!(takes_claim_of_any_key)
     }
 
     /// A restored manager cannot know that an attachment has had no process.

@@ -2,7 +2,8 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, PETITION_WAIT, Reply, Request};
 use stonework_control::{Health, RefusalKind};
-use stonework_map::{Access, Grants, Incarnation, Limits, Mode, Petition};
+use stonework_manager_core::DatabaseCopy;
+use stonework_map::{Access, Claim, Grants, Incarnation, Limits, Mode, Petition};
 use stonework_volume::{Error, Holder};
 
 use crate::world::*;
@@ -415,6 +416,80 @@ fn no_claim_voids_the_grant_of_another_attachment() {
     }
     let grant = world.find(A, "v").unwrap().credentials.grant.unwrap();
     assert!(world.record("v").honours(grant.claim()));
+}
+
+/// The reader `b` makes a claim with the id of the holder's, and then replaces it.
+fn replace_a_claim_like(world: &mut World, holders: Claim) {
+    let (volume, node, access, force) = ("v".into(), "b".into(), Access::ReadOnly, false);
+    (world.admin(AdminRequest::Attach {
+        volume,
+        node,
+        access,
+        force,
+    }))
+    .unwrap();
+    let other_half = u128::MAX << 63;
+    for incarnation in [
+        holders.incarnation.0,
+        7,
+        holders.incarnation.0 ^ other_half,
+        8,
+    ]
+    .map(Incarnation)
+    {
+        let own = world.find(B, "v").unwrap();
+        let after = own.credentials.demands.claim.number;
+        (world.petition(B, &own.attachment, Petition::Claim { incarnation, after })).unwrap();
+    }
+    assert!(
+        !world.record("v").grants.fenced.contains(&holders.id()),
+        "a promise is broken: Liveness: a reader has ended the holder"
+    );
+}
+
+#[test]
+fn no_reader_ends_a_holder_whose_claim_the_manager_has_forgotten() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    world.attach(A, "v", false).unwrap();
+    let copy = world.manager.copy();
+    world.hold(A, "v");
+    world.await_handle(A, "v");
+    let claim = world.find(A, "v").unwrap().credentials.demands.claim;
+
+    // The holder has opened the volume again since, so no record has its claim either.
+    let (own, after) = (world.find(A, "v").unwrap(), world.record("v").generation);
+    world.kill_host(A);
+    let incarnation = Incarnation(9);
+    (world.petition(A, &own.attachment, Petition::Open { incarnation, after })).unwrap();
+    restore(&mut world, copy);
+    replace_a_claim_like(&mut world, claim);
+}
+
+#[test]
+fn no_reader_ends_a_holder_of_the_last_release() {
+    for is_restored in [false, true] {
+        let mut world = World::new(6);
+        world.create("v", MIB).unwrap();
+        world.attach(A, "v", false).unwrap();
+        let (copy, own) = (world.manager.copy(), world.find(A, "v").unwrap());
+        let (incarnation, after) = (Incarnation(1 << 40), 0);
+        let petition = match is_restored {
+            true => Petition::ClaimAndOpen { incarnation, after },
+            false => Petition::Claim { incarnation, after },
+        };
+        world.petition(A, &own.attachment, petition).unwrap();
+        let claim = world.find(A, "v").unwrap().credentials.demands.claim;
+        if is_restored {
+            restore(&mut world, copy);
+        }
+        replace_a_claim_like(&mut world, claim);
+    }
+}
+
+fn restore(world: &mut World, copy: DatabaseCopy) {
+    world.start_manager_on(copy, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
 }
 
 #[test]

@@ -127,11 +127,11 @@ impl Petitioner {
 
     /// Makes this the one process of its attachment, and says whether the attachment has had another.
     /// If it `opens`, the same record may make this process the user, which spares the next [`Self::open`] its own.
-    pub async fn claim(&self, opens: bool) -> bool {
+    pub async fn claim(&self, key: &PublicKey, opens: bool) -> bool {
         let newest = || self.session.credentials().demands.claim;
         loop {
             // The last attempt may have taken effect, and another process's claim has then voided it for good.
-            let incarnation = Incarnation(self.session.context().random());
+            let incarnation = Claim::incarnation_for(key, self.session.context().random());
             let after = newest().number;
             let petition = match opens {
                 true => Petition::ClaimAndOpen { incarnation, after },
