@@ -2,6 +2,9 @@
 //!
 //! The member holds entries only of the log that its newest record names, and drops them in the batch
 //! that stores a record with another, or without its seat. So it can deny an entry of that log, and of no other.
+//!
+//! Rot in the journal can undo that batch's removals, and a row's key does not name its log. The row's header does, so
+//! a damaged start drops the entries of other logs, and a closer that asks for one is told that there is none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use async_lock::Semaphore;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::{StreamExt, future, stream};
 use stonework_log::charge;
 use stonework_map::{LogCode, LogId, Misbehaviour, Position, Volume, VolumeId};
 use stonework_mutant::mutant;
@@ -115,6 +119,19 @@ impl Log {
             }
         }
         log
+    }
+
+    /// Removes the entries on the disk that belong to another log than the record's. A row that cannot be read stays,
+    /// since it may have an acknowledged write.
+    pub async fn leftovers(record: &Volume, storage: &dyn Storage) -> Vec<Change> {
+        let tables = [Table::Data, Table::Notice, Table::Shared].into_iter();
+        let keys = tables.flat_map(|table| storage.keys(table.range(record.id, ALL), usize::MAX));
+        let judge = |(key, _)| async move {
+            let row = storage.read_row(key).await.ok()?;
+            is_of_another_log(&row, record.log.id).then(|| rows::remove(key))
+        };
+        let removals = stream::iter(keys).map(judge).buffered(MAX_FETCHES);
+        removals.filter_map(future::ready).collect().await
     }
 
     /// Removes the entries of a volume whose record is lost, for nothing tells of which log they are.
@@ -316,24 +333,32 @@ impl Log {
         name: EntryName,
     ) -> Result<Answer, Refusal> {
         self.require_closer(call, id)?;
+        let may_deny = self.seat(host, &call.volume, mutant!(admit_late_denials));
         let Some(key) = self.key_of(&name) else {
-            self.seat(host, &call.volume, mutant!(admit_late_denials))?;
-            return Ok(Answer::OnceDurable(Reply::Denied));
+            return may_deny.map(|_| Answer::OnceDurable(Reply::Denied));
         };
-        if call.volume.log.sharing.is_some() {
-            return Ok(self.shared.replica(host, &name));
-        }
-        let permit = self.fetches.try_acquire_arc().ok_or(Refusal::Busy)?;
+        let is_shared = call.volume.log.sharing.is_some();
+        let permit = (!is_shared).then(|| self.fetches.try_acquire_arc().ok_or(Refusal::Busy));
+        let permit = permit.transpose()?;
 
         let (fence, row) = (host.storage.sync(), host.storage.read_row(key));
         Ok(Answer::after(async move {
             let ((), row) = futures::join!(fence, row);
             drop(permit);
             let row = row.map_err(|_| Refusal::Missing)?;
+            if is_of_another_log(&row, id) && !mutant!(serves_leftovers) {
+                return may_deny.map(|_| (Reply::Denied, Bytes::new()));
+            }
             let mut fragment = &row[..];
-            let (header, seal) =
-                BorshDeserialize::deserialize(&mut fragment).map_err(|_| Refusal::Missing)?;
-            Ok((Reply::Fragment { header, seal }, row.slice_ref(fragment)))
+            let reply = match is_shared {
+                true => BorshDeserialize::deserialize(&mut fragment).map(Reply::Replica),
+                false => BorshDeserialize::deserialize(&mut fragment)
+                    .map(|(header, seal)| Reply::Fragment { header, seal }),
+            };
+            Ok((
+                reply.map_err(|_| Refusal::Missing)?,
+                row.slice_ref(fragment),
+            ))
         }))
     }
 
@@ -396,6 +421,11 @@ pub fn name_of(key: Key) -> EntryName {
         number: key.number,
         digest: key.digest,
     }
+}
+
+/// The row of every kind of entry begins with its header.
+fn is_of_another_log(mut row: &[u8], log: LogId) -> bool {
+    EntryHeader::deserialize(&mut row).is_ok_and(|header| header.log != log)
 }
 
 /// The bytes before the fragment in an entry's row, which depend only on the code.

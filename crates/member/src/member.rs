@@ -30,6 +30,9 @@ use crate::rows::{self, Table};
 use crate::summaries::{Changes, Reported, Summaries, Summary};
 use crate::vote::{Amend, Voter};
 
+/// So many removals of single rows go into one batch.
+const MAX_REMOVALS: usize = 1024;
+
 /// One server, as tasks on a [`Driver`]. The driver's own requests are those of rebuilds.
 pub struct Member(Rc<State>);
 
@@ -216,6 +219,12 @@ impl State {
             };
         }
         for record in host.records.volumes() {
+            if storage.has_lost_rows() {
+                let leftovers = Log::leftovers(&record, storage).await;
+                for batch in leftovers.chunks(MAX_REMOVALS) {
+                    storage.apply(batch.to_vec());
+                }
+            }
             let log = Log::load(&record, storage);
             self.logs.borrow_mut().insert(record.id, log);
             self.review_shares(&record);

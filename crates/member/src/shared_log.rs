@@ -397,7 +397,7 @@ impl SharedLog {
     }
 
     /// Serves an entry that is held, once all that the member has stored is durable.
-    pub fn replica(&self, host: &Host, name: &EntryName) -> Answer {
+    fn replica(&self, host: &Host, name: &EntryName) -> Answer {
         let row = read_row(&*host.storage, self.key(Table::Shared, name));
         let durable = host.storage.sync();
         Answer::after(async move {

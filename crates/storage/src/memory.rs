@@ -34,6 +34,7 @@ struct State {
     rotten_rows: BTreeSet<Key>,
     max_parts: Option<u64>,
     is_overflowing: bool,
+    has_lost_rows: bool,
 }
 
 /// A [`Storage`] in memory. Nothing becomes durable until [`Memory::finish`].
@@ -146,6 +147,18 @@ impl Memory {
         mixed
     }
 
+    /// The disk as it would be if rot had undone all removals since it was the older one. Only the first start
+    /// after that may notice.
+    pub fn with_removed_rows_of(&self, older: &Self, is_noticed: bool) -> Self {
+        let mut mixed = self.after_crash(0);
+        let state = mixed.0.get_mut();
+        for (key, value) in &older.0.borrow().durable_rows {
+            state.rows.entry(*key).or_insert_with(|| value.clone());
+        }
+        (state.durable_rows, state.has_lost_rows) = (state.rows.clone(), is_noticed);
+        mixed
+    }
+
     /// Loses a part, as a scrub would that found it rotten.
     pub fn rot(&self, segment: SegmentId, part: u8) {
         self.free_parts(segment, Parts::from_iter([part]));
@@ -213,7 +226,7 @@ impl Storage for Memory {
     }
 
     fn has_lost_rows(&self) -> bool {
-        false
+        self.0.borrow().has_lost_rows
     }
 
     fn keys(&self, range: RangeInclusive<Key>, limit: usize) -> Vec<(Key, u32)> {

@@ -82,6 +82,14 @@ impl Disk {
         Self::Model(memory.with_rows_of(older).into())
     }
 
+    /// The disk with the rows that it has removed since it was the older one, of which its start knows nothing.
+    pub fn with_removed_rows_of(&self, older: &Image) -> Self {
+        let (Self::Model(memory), Image::Model(older)) = (self, older) else {
+            panic!("a real store would notice")
+        };
+        Self::Model(memory.with_removed_rows_of(older, false).into())
+    }
+
     /// Leaves some work undone until the power is cut, which only a real store's disk can tell from the rest.
     pub fn stall(&self, stall: Stall) {
         let Self::Real(_, device) = self else {

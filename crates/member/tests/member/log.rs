@@ -188,3 +188,48 @@ fn a_false_fragment_and_a_strangers_entry_are_refused_and_accused() {
     assert_eq!(rig.charges(OTHER), [Misbehaviour::Unauthorized]);
     assert_eq!(rig.status(0).log_bytes + rig.status(1).log_bytes, 0);
 }
+
+/// Entries 5 and 6 of an ended log come back beside entries 1 and 2 of the next.
+fn revive_an_ended_log(rig: &mut Rig, is_noticed: bool) -> [EntryName; 4] {
+    let old = [(5, Data), (6, Notice)].map(|(number, kind)| append(rig, number, kind, 0));
+    let older = rig.servers[0].disk.after_crash(0);
+    rig.publish(|volume| volume.log.id = LogId(2));
+    let new = [1, 2].map(|number| append(rig, number, Data, 0));
+
+    let disk = rig.servers[0].disk.with_removed_rows_of(&older, is_noticed);
+    disk.rot_row(rig.rows(0, DATA_ENTRIES)[1]);
+    rig.restart_on(0, disk);
+    rig.admit(0, 2, 1);
+    [old[0], old[1], new[0], new[1]]
+}
+
+#[test]
+fn a_damaged_start_drops_an_ended_logs_entries_and_keeps_those_that_it_cannot_read() {
+    let mut rig = Rig::new();
+    revive_an_ended_log(&mut rig, true);
+    assert_eq!(rig.status(0).log_bytes, 2 * charge());
+    rig.restart(0);
+    rig.admit(0, 3, 1);
+    assert_eq!(listed_after_a_fence(&mut rig), [1, 2]);
+}
+
+#[test]
+fn a_closer_is_denied_an_ended_logs_entries_and_no_other() {
+    let mut rig = Rig::new();
+    let entries = revive_an_ended_log(&mut rig, false);
+    rig.fence(OTHER);
+    let log = rig.volume.log.id;
+    let answers = entries.map(|entry| rig.ask(0, OTHER, Body::Fetch { log, entry }));
+    assert!(
+        matches!(
+            answers,
+            [
+                Ok(Reply::Denied),
+                Ok(Reply::Denied),
+                Ok(Reply::Fragment { .. }),
+                Err(Refusal::Missing)
+            ]
+        ),
+        "{answers:?}"
+    );
+}

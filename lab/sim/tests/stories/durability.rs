@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use stonework_lab_sim::{Action, NodeId, Setup, Site, Story};
+use stonework_map::ServerId;
 use stonework_store::Stall;
 
 fn cut_the_power(story: &mut Story, holder: NodeId) {
@@ -60,6 +61,28 @@ fn a_proposal_is_acknowledged_only_from_the_disk() {
         story.step(Action::Outage);
         cut_the_power(story, holder);
         story.step(Action::Restore);
+    });
+}
+
+#[test]
+fn a_close_ends_beside_three_members_with_an_ended_logs_entries() {
+    Story::tell(|story| {
+        let first = story.takeover();
+        for _ in 0..5 {
+            story.write(first, 0);
+        }
+        story.step(Action::Backup);
+        let second = story.takeover();
+        story.write(second, 1);
+        for server in 0..3 {
+            story.world.revive_rows(ServerId(server));
+            story.wait(1);
+            story.heartbeats(Story::ALL);
+        }
+
+        let third = story.takeover();
+        let read = story.read(third, 1);
+        story.must_end(read);
     });
 }
 
