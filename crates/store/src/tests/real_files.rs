@@ -126,3 +126,28 @@ fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
         );
     }
 }
+
+#[test]
+fn a_store_notices_that_any_one_of_its_files_is_deleted_or_replaced_by_a_copy() {
+    for (name, is_replaced) in [
+        ("slots-0", false),
+        ("slots-0", true),
+        ("journal-small", false),
+        ("journal-small", true),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            capacity_bytes: Some(32 << 20),
+            ..Options::default()
+        };
+        let store = Store::open(directory.path(), &options).unwrap();
+        let [file, copy] = [name, "copy"].map(|it| directory.path().join(it));
+        fs::copy(&file, &copy).unwrap();
+        assert!(!store.has_vanished());
+        match is_replaced {
+            true => fs::rename(copy, file).unwrap(),
+            false => fs::remove_file(file).unwrap(),
+        }
+        assert!(store.has_vanished(), "{name}");
+    }
+}
