@@ -160,16 +160,20 @@ impl ImportDiff {
         if let End::Checked(origin) = end {
             check_origin(origin, &mut monitor)?;
         }
-        grow(&mut admin, &attached, &volume, header.size_bytes)?;
 
         let replaces = overwrite && header.from.is_none();
-        let unfinished = Unfinished::begin(admin, &attachment, (&attached, &volume), &monitor)?;
+        let unfinished =
+            Unfinished::begin(admin.clone(), &attachment, (&attached, &volume), &monitor)?;
         let size_bytes = Some(header.size_bytes);
-        let applied = monitor.watch(volume.clone(), size_bytes, move |volume, counters| {
-            if replaces {
-                volume.trim(0, volume.size_bytes())?;
-            }
-            apply(&mut stream, UNREADABLE, volume, counters).map(|()| stream.origin())
+        // No rollback undoes a growth, so it comes after all that could refuse the difference.
+        let grown = grow(&mut admin, &attached, &volume, header.size_bytes);
+        let applied = grown.and_then(|()| {
+            monitor.watch(volume.clone(), size_bytes, move |volume, counters| {
+                if replaces {
+                    volume.trim(0, volume.size_bytes())?;
+                }
+                apply(&mut stream, UNREADABLE, volume, counters).map(|()| stream.origin())
+            })
         });
         let applied = applied.and_then(|(copied, origin)| {
             match end {

@@ -388,3 +388,19 @@ fn a_chain_goes_on_through_sharers_a_flattening_and_a_rollback() {
     let line = "volume import-diff restored copy; volume export copy - | cmp - image";
     shell(&cluster, line).succeeds();
 }
+
+#[test]
+fn a_difference_that_is_refused_for_too_many_snapshots_does_not_grow_its_volume() {
+    let cluster = cluster_with_two_snapshots();
+    let line = r#"volume resize vol0 --size 8M; "$0" snap create vol0@wed; volume export-diff vol0@wed grown
+        volume create copy --size 4M"#;
+    shell(&cluster, line).succeeds();
+    let mut admin = cluster.admin().unwrap();
+    for number in 0..stonework_map::Pin::MAX {
+        let name = format!("copy@s{number}").parse().unwrap();
+        let snapshot = admin.create_snapshot(&name).unwrap();
+        eventually("it is taken", || admin.check_snapshot(&snapshot).is_ok());
+    }
+    shell(&cluster, "volume import-diff grown copy").fails_with("which is the most");
+    assert_eq!(admin.show_volume("copy").unwrap().size_bytes, 4 * MIB);
+}

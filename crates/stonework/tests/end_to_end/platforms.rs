@@ -226,3 +226,38 @@ fn writes_wait_for_their_own_limit_after_a_burst_and_that_is_no_latency() {
         admin.ask("GET /volumes/vol0").1["latency"]["read_us"].is_u64()
     });
 }
+
+#[test]
+fn the_fence_agent_calls_a_node_off_only_once_the_servers_refuse_it() {
+    let cluster = TestCluster::up(FLAGS);
+    let api = cluster.tenant("t", "--quota 1G");
+    create(&api, "t:v", 1).is(201);
+    (cluster.command("volume attach t:v --mode shared")).succeeds();
+    cluster.open_volume("t:v").write(0, &[1; 4096]).unwrap();
+    std::fs::write(cluster.path("token"), &api.token).unwrap();
+    let (url, certificate) = cluster.api().unwrap();
+    let exit_status = |action: &str| {
+        let agent = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../deploy/pacemaker/fence_stonework"
+        );
+        let input = format!(
+            "action={action} api={url} token_file=token ca_file={certificate:?} volumes=t:v plug=gateway-0 wait=3"
+        );
+        let line = format!("printf '%s\\n' {input} | no_proxy='*' python3 {agent}");
+        shell(&cluster, &line).output().unwrap().status.code()
+    };
+    eventually("the node is on", || exit_status("status") == Some(0));
+
+    let servers = cluster.servers();
+    let servers = Vec::from_iter(servers.iter().map(|it| it.name.as_str()));
+    servers.iter().for_each(|it| cluster.kill(it).unwrap());
+    eventually("the node is detached", || {
+        assert_eq!(exit_status("off"), Some(1));
+        api.ask("GET /volumes/t:v").is(200)["attachments"] == json!([])
+    });
+    assert_eq!(exit_status("status"), Some(1));
+
+    cluster.start(&servers).unwrap();
+    eventually("the node is off", || exit_status("status") == Some(2));
+}
