@@ -41,19 +41,22 @@ pub(crate) async fn create_snapshot(
         volume: volume.clone(),
         snapshot: name.clone(),
     });
-    let status = match caller.ask_until(request, Ok).await {
-        Err(error) if error.is(RefusalKind::Exists) => StatusCode::OK,
-        outcome => outcome.map(|_| StatusCode::CREATED)?,
+    let (status, id) = match caller.ask_until(request, Ok).await {
+        Err(error) if error.is(RefusalKind::Exists) => (StatusCode::OK, None),
+        outcome => {
+            let made = kept(outcome?).find(|it| it.name == name);
+            (StatusCode::CREATED, Some(made.ok_or_else(called_off)?.id))
+        }
     };
+    // The names may pass to another volume or snapshot during the wait.
+    let is_meant = |it: &SnapshotView| it.name == name && id.is_none_or(|id| it.id == id);
+    let taken = await_taken(&caller, volume, is_meant).await?;
+    Ok((status, Json(taken.into())))
+}
 
-    Ok((
-        status,
-        Json(
-            await_taken(&caller, volume, |it| it.name == name)
-                .await?
-                .into(),
-        ),
-    ))
+fn called_off() -> Error {
+    let message = "a later request has deleted the snapshot, or it has been called off";
+    Error::new(RefusalKind::Overtaken, message)
 }
 
 async fn await_taken(
@@ -66,10 +69,7 @@ async fn await_taken(
         Some(_) => Err(Error::unconfirmed(
             "the snapshot is not taken yet: the volume's host or its servers do not answer",
         )),
-        None => Err(Error::new(
-            RefusalKind::Overtaken,
-            "a later request has deleted the snapshot, or it has been called off",
-        )),
+        None => Err(called_off()),
     };
     (caller.ask_until(AdminRequest::ListSnapshots { volume }, judge)).await
 }
@@ -90,12 +90,15 @@ pub(crate) async fn create_snapshot_set(
         snapshot: name.clone(),
     });
     let request = AdminRequest::CreateSnapshotSet(names.collect());
-    let status = match caller.ask_until(request, Ok).await {
-        Err(error) if error.is_done_already() => StatusCode::OK,
-        outcome => outcome.map(|_| StatusCode::CREATED)?,
+    let (status, mut set) = match caller.ask_until(request, Ok).await {
+        Err(error) if error.is_done_already() => (StatusCode::OK, None),
+        outcome => {
+            let first = kept(outcome?).next();
+            (StatusCode::CREATED, first.ok_or_else(called_off)?.set)
+        }
     };
 
-    let (mut set, mut snapshots) = (None, Vec::new());
+    let mut snapshots = Vec::new();
     for volume in volumes {
         let is_meant =
             |it: &SnapshotView| it.name == name && it.set.is_some() && it.set == set.or(it.set);
@@ -131,11 +134,13 @@ pub(crate) async fn delete_snapshot(
     Query(Force { force }): Query<Force>,
 ) -> Result<StatusCode> {
     let name = SnapshotName {
-        volume: volume.clone(),
+        volume,
         snapshot: snapshot.clone(),
     };
     let request = AdminRequest::DeleteSnapshot { name, force };
-    deleted(caller.ask_until(request, Ok).await)?;
+    if let refusal @ Err(_) = caller.ask_until(request.clone(), Ok).await {
+        return deleted(refusal);
+    }
 
     let is_left = |it: &SnapshotView| it.name == snapshot && it.state == SnapshotState::Deleting;
     let judge = |reply| match reply!(reply, Snapshots).iter().any(is_left) {
@@ -144,7 +149,8 @@ pub(crate) async fn delete_snapshot(
         )),
         false => Ok(StatusCode::NO_CONTENT),
     };
-    (caller.ask_until(AdminRequest::ListSnapshots { volume }, judge)).await
+    // Unlike a look by name, a repeat is refused once the name means another volume.
+    caller.ask_until(request, judge).await
 }
 
 fn kept(reply: Reply) -> impl Iterator<Item = SnapshotView> {

@@ -12,7 +12,7 @@ use crate::caller::{Caller, reply};
 use crate::error::{Error, Result, deleted};
 use crate::extract::{Body, Paging, Path, Query};
 use crate::model::{Page, Restoration, Trashed, Volume};
-use crate::volumes::{confirm_settings, get_volume};
+use crate::volumes::confirm_settings;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -67,14 +67,22 @@ pub(crate) async fn restore_volume(
     Path(serial): Path<String>,
     Body(Restoration { name }): Body<Restoration>,
 ) -> Result<Json<Volume>> {
+    let id = id_of(&serial)?;
     let request = TrashRequest::Restore {
-        id: id_of(&serial)?,
+        id,
         name: name.clone(),
     };
-    match caller.volume(request.into()).await {
-        Err(error) if error.is_done_already() => get_volume(caller, Path(name)).await,
-        restored => confirm_settings(&caller, restored?, false).await,
+    let volume = match caller.volume(request.into()).await {
+        Err(error) if error.is_done_already() => {
+            caller.volume(AdminRequest::ShowVolume { name }).await?
+        }
+        restored => restored?,
+    };
+    if volume.id != id {
+        let message = "a later request has given the name to another volume";
+        return Err(Error::new(RefusalKind::Overtaken, message));
     }
+    confirm_settings(&caller, volume, false).await
 }
 
 /// Destroy a deleted volume and all its data now

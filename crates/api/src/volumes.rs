@@ -111,7 +111,7 @@ pub(crate) async fn get_volume(caller: Caller, Path(name): Path<String>) -> Resu
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Purge {
-    /// Destroy it at once, so that it cannot come back.
+    /// Destroy it at once, so that it cannot come back. One that is in the trash already is purged only by its serial.
     #[serde(default)]
     purge: bool,
 }

@@ -264,7 +264,8 @@ impl Controller {
             )
         };
         if outcome.as_ref().is_err_and(is_refusal) {
-            self.api.delete(&format!("/volumes/{name}"))?;
+            // Nobody has had the clone, and each repeat of this call would leave another in the trash.
+            self.api.delete(&format!("/volumes/{name}?purge=true"))?;
         }
         outcome
     }

@@ -11,6 +11,7 @@ mod claims;
 mod confirmation;
 mod delays;
 mod deletions;
+mod destruction;
 mod domains;
 mod exposures;
 mod hashed_map;

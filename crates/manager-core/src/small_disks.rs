@@ -22,7 +22,7 @@ use stonework_control::{Refusal, RefusalKind, Size};
 use stonework_map::{Group, SLOT_BYTES, ServerId};
 
 use crate::audit::audit;
-use crate::registry::{Registry, ServerEntry, members};
+use crate::registry::{Capacity, Registry, ServerEntry, members};
 use crate::requests::servers::find_all;
 
 /// No server starts with less.
@@ -53,53 +53,58 @@ pub(crate) fn state_size(
 
 /// Whether the server's groups may be promised more than it has.
 pub(crate) fn is_undersized(registry: &Registry, server: ServerId) -> bool {
-    is_tiny(registry, server, |entry| entry.capacity.slots) || has_shrunk_alone(registry, server)
+    is_tiny(registry, server, |it| it.slots) || has_shrunk_alone(registry, server)
 }
 
 /// Whether the smallest of logs may be promised more than the server has.
 pub(crate) fn is_undersized_for_logs(registry: &Registry, server: ServerId) -> bool {
-    is_tiny(registry, server, |entry| entry.capacity.row_bytes)
+    is_tiny(registry, server, |it| it.row_bytes)
 }
 
 /// Whether the server is undersized only until an admin accepts its size.
 pub(crate) fn awaits_acceptance(registry: &Registry, server: ServerId) -> bool {
-    has_shrunk_alone(registry, server) && !is_tiny(registry, server, |entry| entry.capacity.slots)
+    has_shrunk_alone(registry, server) && !is_tiny(registry, server, |it| it.slots)
 }
 
 /// Whether the server limits its groups by a size that is well below every other's. A liar's claim looks the same,
 /// and only an admin can tell the two apart.
 pub(crate) fn is_believed_smaller(registry: &Registry, server: ServerId) -> bool {
-    let own = &registry.servers[&server];
+    let Some(own) = registry.servers[&server].slots() else {
+        return false;
+    };
     !is_undersized(registry, server)
-        && are_few(registry, server, |entry| {
-            !is_well_below(own, entry.capacity.slots)
-        })
+        && are_few(registry, server, |_, it| !is_well_below(own, it.slots))
 }
 
-fn is_well_below(entry: &ServerEntry, slots: u64) -> bool {
-    entry.capacity.slots < slots - slots / 8
+fn is_well_below(own_slots: u64, slots: u64) -> bool {
+    own_slots < slots - slots / 8
 }
 
 fn has_shrunk_alone(registry: &Registry, server: ServerId) -> bool {
-    let has_shrunk = |entry: &ServerEntry| is_well_below(entry, entry.peak_slots);
-    let own = &registry.servers[&server];
-    has_shrunk(own)
-        && are_few(registry, server, |entry| {
-            has_shrunk(entry) || !is_well_below(own, entry.capacity.slots)
-        })
+    let entry = &registry.servers[&server];
+    entry.slots().is_some_and(|own| {
+        is_well_below(own, entry.peak_slots)
+            && are_few(registry, server, |entry, it| {
+                is_well_below(it.slots, entry.peak_slots) || !is_well_below(own, it.slots)
+            })
+    })
 }
 
-fn is_tiny(registry: &Registry, server: ServerId, size: fn(&ServerEntry) -> u64) -> bool {
-    let own_size = size(&registry.servers[&server]);
-    are_few(registry, server, |entry| size(entry) / 2 <= own_size)
+fn is_tiny(registry: &Registry, server: ServerId, size: fn(Capacity) -> u64) -> bool {
+    let own = registry.servers[&server].capacity;
+    own.is_some_and(|own| are_few(registry, server, |_, it| size(it) / 2 <= size(own)))
 }
 
-/// Whether each of the server's groups could spare all the servers that are like it.
-fn are_few(registry: &Registry, server: ServerId, is_alike: impl Fn(&ServerEntry) -> bool) -> bool {
+/// Whether each of the server's groups could spare all the servers that are known to be like it.
+fn are_few(
+    registry: &Registry,
+    server: ServerId,
+    is_alike: impl Fn(&ServerEntry, Capacity) -> bool,
+) -> bool {
+    let is_alike = |entry: &ServerEntry| entry.capacity.is_some_and(|it| is_alike(entry, it));
     let can_spare = |faults: usize| {
-        let reported = (registry.servers.values()).filter(|entry| entry.address.is_some());
         let mut domains = BTreeSet::new();
-        reported
+        (registry.servers.values())
             .filter(|entry| is_alike(entry) && domains.insert(&entry.domain))
             .nth(faults)
             .is_none()

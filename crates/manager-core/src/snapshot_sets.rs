@@ -9,12 +9,17 @@
 //! no write that waited for it is in another.
 //!
 //! A set is taken whole or not at all. One volume that cannot be closed must not hold the others for ever.
+//!
+//! An old copy of the state may have a set as open that was taken long ago, and whose snapshots have since been deleted
+//! one by one. So a snapshot goes with its set only if another's log has just shown that its pin was never made.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_map::{PinId, VolumeId};
+use stonework_mutant::mutant;
 
+use crate::destruction::{Proof, destroy};
 use crate::registry::Registry;
 use crate::upkeep::Upkeep;
 
@@ -39,18 +44,33 @@ impl SnapshotSets {
             let (pending, others): (Vec<_>, Vec<_>) =
                 members.iter().partition(|&&it| registry.is_pending(it));
             let is_broken = !others.iter().all(|&it| is_taken(registry, it));
-            if is_broken || is_late && !pending.is_empty() {
-                call_off(registry, &members);
-            } else if !pending.is_empty() {
+            // A lost manager may have given the set up, and let some of its volumes go on.
+            let is_inherited = !registry.is_current() || set.0 < registry.meta.resumed_at;
+            let unmade = Vec::from_iter(members.iter().filter(|&&it| registry.is_unmade(it)));
+            let is_incomplete = unmade
+                .iter()
+                .any(|it| !registry.unchecked().contains(&it.0));
+
+            let is_given_up = is_late || (is_broken || is_inherited) && is_incomplete;
+            if !is_given_up && !pending.is_empty() {
                 let fenced = pending
                     .iter()
                     .filter(|it| registry.volume(it.0).log.is_fenced);
                 fenced.for_each(|it| upkeep.call_steward(it.0));
                 continue;
             }
-            registry.close_set(set);
-            self.0.remove(&set);
-            has_ended = true;
+            has_ended |= !pending.is_empty();
+            let is_doomed = is_incomplete || is_broken && mutant!(calls_off_taken_sets);
+            for &member @ (id, pin) in &members {
+                if registry.is_pending(member) || is_doomed && is_taken(registry, member) {
+                    destroy(registry, Proof::SetIsIncomplete(id, pin));
+                }
+            }
+            if is_incomplete || unmade.is_empty() {
+                registry.close_set(set);
+                self.0.remove(&set);
+                has_ended = true;
+            }
         }
         has_ended
     }
@@ -59,17 +79,4 @@ impl SnapshotSets {
 fn is_taken(registry: &Registry, (volume, pin): (VolumeId, PinId)) -> bool {
     let entry = &registry.volumes[&volume];
     entry.record.snapshot(pin).is_some() && !entry.deleted_snapshots.contains(&pin)
-}
-
-fn call_off(registry: &mut Registry, members: &[(VolumeId, PinId)]) {
-    for &member @ (id, pin) in members {
-        if registry.is_pending(member) || is_taken(registry, member) {
-            let volume = &registry.volumes[&id].name;
-            tracing::warn!(
-                volume,
-                "calling a snapshot off, since its set cannot be taken whole"
-            );
-            registry.want_snapshot_deleted(id, pin);
-        }
-    }
 }

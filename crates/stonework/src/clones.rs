@@ -117,8 +117,9 @@ pub fn roll_back(
     arguments: RollbackArguments,
 ) -> Result<()> {
     let RollbackArguments { name, prompt, wait } = arguments;
+    let meant = manager.fix_snapshot(&name)?;
     prompt.confirm(admin, &format!("Destroy what {} holds now?", name.volume))?;
-    let volume = manager.roll_back(&name.volume, &name.snapshot)?;
+    let volume = manager.roll_back_to_fixed(&name, meant)?;
     let volume = volume::await_fence(manager, volume, |_| false, wait)?;
     admin.print(&volume, |_| say!("rolled back to {name}"))
 }

@@ -2,12 +2,13 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
-    Cause, Error, ManagerClient, Size, SnapshotName, SnapshotState, SnapshotView,
+    Cause, Error, ManagerClient, Refusal, RefusalKind, Size, SnapshotName, SnapshotState,
+    SnapshotView, is_backup_snapshot_name,
 };
 
 use crate::admin::Admin;
@@ -88,8 +89,9 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             prompt,
             wait,
         } => {
+            let meant = manager.fix_snapshot(&name)?;
             prompt.confirm(&admin, &format!("Destroy {name} for good?"))?;
-            manager.delete_snapshot(&name, force)?;
+            manager.delete_fixed_snapshot(&name, meant, force)?;
             await_confirmation(wait, || manager.check_snapshot_deletion(&name))?;
             let deleted = json!({ "volume": name.volume, "name": name.snapshot, "deleted": true });
             admin.print(&deleted, |_| say!("deleted {name}"))
@@ -103,6 +105,19 @@ fn create(
     names: &[SnapshotName],
     wait: u64,
 ) -> Result<()> {
+    for name in names {
+        // The manager deletes such a snapshot when it needs the room.
+        ensure!(
+            !is_backup_snapshot_name(&name.snapshot),
+            Refusal::new(
+                RefusalKind::Invalid,
+                format!("{name} is named like a back-up's snapshot")
+            )
+            .hint("choose another name")
+        );
+        let volume = manager.show_volume(&name.volume)?;
+        manager.keep_also_to(&volume);
+    }
     let mut snapshots = after_flattening(wait, || match names {
         [name] => manager.create_snapshot(name).map(|it| vec![it]),
         names => manager.create_snapshot_set(names),

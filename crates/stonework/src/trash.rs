@@ -40,8 +40,8 @@ enum Command {
     /// Destroy a deleted volume and all its data now
     #[command(group(ArgGroup::new("volumes").required(true)))]
     Purge {
-        /// The name that it had; NAME=ID if several had it
-        #[arg(group = "volumes")]
+        /// The name that it had and its id, as `stonework trash list` shows them
+        #[arg(group = "volumes", value_name = "NAME=ID")]
         name: Option<String>,
         /// All that are in the trash
         #[arg(long, group = "volumes")]
@@ -103,7 +103,7 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
         } => {
             let is_all = name.is_none();
             let meant = match name {
-                Some(name) => vec![find(&mut manager, name)?],
+                Some(name) => vec![find_by_id(&mut manager, name)?],
                 None => {
                     Vec::from_iter(manager.list_trash()?.into_iter().map(|it| (it.name, it.id)))
                 }
@@ -134,6 +134,33 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
     }
 }
 
+/// The volume that a name alone means may be purged already, and have left an older namesake.
+fn find_by_id(manager: &mut ManagerClient, name: String) -> Result<(String, VolumeId)> {
+    if !name.contains('=') {
+        let bearers = manager
+            .list_trash()?
+            .into_iter()
+            .filter(|it| it.name == name);
+        let bearers =
+            bearers.map(|it| format!("{name}={}, deleted {}", it.id, date(it.deleted_at_seconds)));
+        if let bearers @ [_, ..] = &Vec::from_iter(bearers)[..] {
+            let message = "a name alone purges nothing from the trash";
+            let hint = format!(
+                "add the id of the one that you mean: {}",
+                bearers.join("; ")
+            );
+            bail!(Refusal::new(RefusalKind::Invalid, message).hint(hint));
+        }
+        bail!(not_in_trash(&name));
+    }
+    find(manager, name)
+}
+
+fn not_in_trash(name: &str) -> Refusal {
+    let message = format!("the trash has no volume named {}", name::quoted(name));
+    Refusal::new(RefusalKind::NotFound, message).hint("`stonework trash list` shows them all")
+}
+
 /// What `NAME` or `NAME=ID` means. With its id, a volume may have left the trash, which the manager then says.
 fn find(manager: &mut ManagerClient, mut name: String) -> Result<(String, VolumeId)> {
     if let Some(id) = subject::take_id(&mut name)? {
@@ -147,11 +174,7 @@ fn find(manager: &mut ManagerClient, mut name: String) -> Result<(String, Volume
     bearers.retain(|it| it.name == name);
     bail!(match &bearers[..] {
         [only] => return Ok((name, only.id)),
-        [] => {
-            let message = format!("the trash has no volume named {}", name::quoted(&name));
-            Refusal::new(RefusalKind::NotFound, message)
-                .hint("`stonework trash list` shows them all")
-        }
+        [] => not_in_trash(&name),
         [.., last] => {
             let message = format!("{} volumes in the trash were named {name}", bearers.len());
             Refusal::new(RefusalKind::Invalid, message).hint(format!(

@@ -406,6 +406,60 @@ impl ManagerClient {
             .map(drop)
     }
 
+    /// Looks at a snapshot before somebody is asked about it, and [keeps to](Self::keep_to) its volume.
+    pub fn fix_snapshot(&mut self, name: &SnapshotName) -> Result<Option<PinId>, Error> {
+        let volume = self.show_volume(&name.volume)?;
+        self.keep_to(&volume);
+        self.snapshot_named(name)
+    }
+
+    fn snapshot_named(&mut self, name: &SnapshotName) -> Result<Option<PinId>, Error> {
+        let mut all = self.list_snapshots(&name.volume)?.into_iter();
+        let found = all.find(|it| it.name == name.snapshot && it.state != SnapshotState::Deleting);
+        Ok(found.map(|it| it.id))
+    }
+
+    /// The same as [`Self::delete_snapshot`], but refused once the name means another snapshot than [`Self::fix_snapshot`] has found.
+    pub fn delete_fixed_snapshot(
+        &mut self,
+        name: &SnapshotName,
+        meant: Option<PinId>,
+        force: bool,
+    ) -> Result<(), Error> {
+        let request = AdminRequest::DeleteSnapshot {
+            name: name.clone(),
+            force,
+        };
+        self.change_by_snapshot(name, meant, request).map(drop)
+    }
+
+    /// The same for [`Self::roll_back`].
+    pub fn roll_back_to_fixed(
+        &mut self,
+        name: &SnapshotName,
+        meant: Option<PinId>,
+    ) -> Result<VolumeView, Error> {
+        let SnapshotName { volume, snapshot } = name.clone();
+        let request = AdminRequest::RollBack { volume, snapshot };
+        reply!(self.change_by_snapshot(name, meant, request), Volume)
+    }
+
+    fn change_by_snapshot(
+        &mut self,
+        name: &SnapshotName,
+        meant: Option<PinId>,
+        request: AdminRequest,
+    ) -> Result<Reply, Error> {
+        // The stamp guards against any change after this look.
+        let stamp = self.stamp()?;
+        if (self.snapshot_named(name)?).is_some_and(|it| Some(it) != meant) {
+            let message = format!("another snapshot has been named {name} meanwhile");
+            let refusal = Refusal::new(RefusalKind::Overtaken, message);
+            return Err(refusal.hint("see `stonework snap ls`").into());
+        }
+        self.call(&Request::Once(stamp, request), Duration::ZERO)
+    }
+
     /// Succeeds if the snapshot that this client's last change has deleted is gone for good. The refusal is
     /// [`RefusalKind::Unconfirmed`] while too few servers know of that.
     pub fn check_snapshot_deletion(&mut self, name: &SnapshotName) -> Result<(), Error> {
@@ -413,6 +467,9 @@ impl ManagerClient {
             |it: &SnapshotView| it.name == name.snapshot && it.state == SnapshotState::Deleting;
         if self.list_snapshots(&name.volume)?.iter().any(is_meant) {
             return Err(name.unconfirmed_deletion().into());
+        }
+        if self.subjects.values().any(|it| *it == name.volume) {
+            self.show_volume(&name.volume)?;
         }
         self.check_last_change()
     }

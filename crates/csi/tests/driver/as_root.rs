@@ -447,6 +447,7 @@ fn the_controller_waits_for_its_rate_and_leaves_nothing_of_a_refused_clone() {
     let status = rig.create("huge", 200 << 10, Some(&snapshot)).unwrap_err();
     assert_eq!(status.code(), Code::ResourceExhausted);
     assert!(!rig.stonework("volume list").contains("huge"));
+    assert!(!rig.stonework("trash list").contains("huge"));
     assert_eq!(
         rig.create("source", 64, Some(&snapshot))
             .unwrap_err()

@@ -57,8 +57,7 @@ impl Manager {
                 Subject::DeletedVolume(_) if stamp.seen_changes < self.registry.meta.resumed_at => {
                     Err(confirmation::unknown_outcome())
                 }
-                Subject::DeletedVolume(name) => (applied_to.first().copied())
-                    .or_else(|| self.registry.last_deleted(&name).map(|id| id.0))
+                Subject::DeletedVolume(_) => (applied_to.first().copied())
                     .map(Reply::Number)
                     .ok_or_else(confirmation::unknown_outcome),
                 Subject::Snapshots(volume) => self.list_snapshots(&volume),
@@ -194,21 +193,22 @@ impl Manager {
             }
             DeleteVolume { name, force } => return self.delete_volume(&name, force),
             PurgeVolume { name, force } => {
-                let id = match trash::last_bearer(registry, &name) {
-                    Some(id) => trash::purge(registry, liveness, id).map(|()| id),
-                    None => volumes::delete(registry, &name, force, None),
-                };
+                let id = volumes::delete(registry, &name, force, None);
                 return id.map(|id| Reply::Number(id.0));
             }
             Backups(request) => {
                 return backups::apply(registry, request, self.wall_clock.as_secs());
             }
             Trash(TrashRequest::List { tenant, after }) => {
-                let page = trash::list(registry, (tenant, after), planner.settings.trash);
+                let page = trash::list(
+                    registry,
+                    (tenant, after),
+                    (&self.trash, self.wall_clock.as_secs()),
+                );
                 return Ok(Reply::Trash(page));
             }
             Trash(TrashRequest::Show(id)) => {
-                return trash::show(registry, id, planner.settings.trash)
+                return trash::show(registry, id, (&self.trash, self.wall_clock.as_secs()))
                     .map(|it| Reply::Trash(vec![it]));
             }
             Trash(TrashRequest::Restore { id, name }) => {
@@ -360,7 +360,7 @@ impl Manager {
 
     /// Whoever deletes a volume to make room may need that with the next request, so the review does not wait.
     fn delete_volume(&mut self, name: &str, force: bool) -> Response {
-        let has_trash = !self.planner.settings.trash.is_zero();
+        let has_trash = !self.trash.keep_time.is_zero();
         let trashed_at_seconds = has_trash.then_some(self.wall_clock.as_secs());
         let id = volumes::delete(&mut self.registry, name, force, trashed_at_seconds)?;
         self.review_trash();

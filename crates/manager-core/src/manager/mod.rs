@@ -17,6 +17,7 @@
 //! | [`Quotas`] | how the servers' space is promised | no |
 //! | [`Upkeep`] | when a log is retired, and when the steward closes one | no |
 //! | [`SnapshotSets`] | how long the volumes of a set of snapshots have been held | no |
+//! | [`Trash`] | how long each deleted volume has been in the trash | no |
 //! | [`Planner`] | where shards go, and when a member is replaced | no |
 //! | [`Recovery`] | relearning what an old copy of the state lacks | no |
 //! | [`Probation`] | the admins that wait for the servers' first reports | no |
@@ -70,6 +71,7 @@ use crate::settings::Settings;
 use crate::snapshot_sets::SnapshotSets;
 use crate::status::{HealthReport, Loads, Suspects, Views};
 use crate::steward::{StewardCommand, StewardReport};
+use crate::trash::Trash;
 use crate::upkeep::Upkeep;
 use crate::vote_checks::{CheckId, VoteCheck, VoteChecks};
 use crate::watchers::Watchers;
@@ -140,6 +142,7 @@ pub struct Manager {
     quotas: Quotas,
     upkeep: Upkeep,
     snapshot_sets: SnapshotSets,
+    trash: Trash,
     planner: Planner,
     recovery: Recovery,
     probation: Probation,
@@ -186,6 +189,7 @@ impl Manager {
             quotas: Quotas::new(&registry),
             upkeep: Upkeep::new(&settings, &registry),
             snapshot_sets: SnapshotSets::default(),
+            trash: Trash::new(settings.trash),
             overviews: Overviews::new(&settings),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
@@ -218,7 +222,7 @@ impl Manager {
         self.registry.set_entropy(entropy);
     }
 
-    /// Says how long ago 1970 was. Only tokens, terms, maintenance and the trash depend on it.
+    /// Says how long ago 1970 was. Only tokens, terms, maintenance and the dates that are shown depend on it.
     pub fn set_wall_clock(&mut self, wall_clock: Duration) {
         self.wall_clock = wall_clock;
         self.recovery.wall_clock = wall_clock;
@@ -566,8 +570,11 @@ impl Manager {
         let (records, now) = (&self.records, self.liveness.now());
         self.registry
             .review_purges(|id| records.has_stalled(id, now));
-        let times = (self.planner.settings.trash, self.wall_clock.as_secs());
-        crate::trash::review(&mut self.registry, self.quotas.take_starved(), times);
+        let (parts, starved) = (
+            (&mut self.registry, &self.liveness),
+            self.quotas.take_starved(),
+        );
+        (self.trash).review(parts, starved, self.wall_clock.as_secs());
     }
 
     fn review_upkeep(&mut self) {

@@ -258,8 +258,9 @@ impl Manager {
         };
         // A store that shares its file system has another capacity in each report.
         let differs = |old: u64, new: u64| old.abs_diff(new) > old / 128;
-        let has_new_capacity = differs(entry.capacity.slots, capacity.slots)
-            || differs(entry.capacity.row_bytes, capacity.row_bytes);
+        let has_new_capacity = entry.capacity.is_none_or(|old| {
+            differs(old.slots, capacity.slots) || differs(old.row_bytes, capacity.row_bytes)
+        });
         let has_new_address = entry.address.as_ref() != Some(&report.address);
         let has_moved = has_new_address && entry.address.is_some();
 

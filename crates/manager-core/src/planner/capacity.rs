@@ -8,13 +8,13 @@ use stonework_map::{Code, Group, SLOT_BYTES, ServerId};
 
 use crate::liveness::Liveness;
 use crate::quotas;
-use crate::registry::{Intent, Registry, ServerEntry, members, sources};
+use crate::registry::{Intent, Registry, members, sources};
 use crate::space::{Claim, GroupFacts, MAX_FILL, Permille, ServerFacts, SpaceModel, WARNING_FILL};
 
 /// Works the model out afresh. A shard counts with what its volumes need, and not with their quotas, since
 /// the difference can be reclaimed.
 pub(super) fn measure(registry: &Registry, liveness: &Liveness) -> SpaceModel {
-    let claim = |(&id, entry): (&ServerId, &ServerEntry)| {
+    let claim = |&id: &ServerId| {
         let shards = registry.groups_of(id).map(|it| {
             (
                 it.id,
@@ -24,13 +24,13 @@ pub(super) fn measure(registry: &Registry, liveness: &Liveness) -> SpaceModel {
                     .saturating_mul(SLOT_BYTES),
             )
         });
-        entry.address.as_ref().map(|_| Claim {
-            capacity_bytes: quotas::usable_parts(registry, id) * SLOT_BYTES,
+        Some(Claim {
+            capacity_bytes: quotas::usable_parts(registry, id)? * SLOT_BYTES,
             is_full: quotas::is_full(registry, id),
             shard_bytes: shards.collect(),
         })
     };
-    let claims = Vec::from_iter(registry.servers.iter().map(claim));
+    let claims = Vec::from_iter(registry.servers.keys().map(claim));
     let servers = registry
         .servers
         .iter()

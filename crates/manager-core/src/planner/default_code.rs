@@ -20,7 +20,7 @@ pub(crate) fn default_code(registry: &Registry, settings: &Settings) -> Code {
         let mut domains = BTreeMap::<&str, u64>::new();
         for server in (registry.servers.values()).filter(|it| it.intent == Intent::Keep) {
             let slots = domains.entry(&server.domain).or_default();
-            *slots = slots.saturating_add(server.capacity.slots.max(server.peak_slots));
+            *slots = slots.saturating_add(server.slots().unwrap_or(0).max(server.peak_slots));
         }
         choose(&Vec::from_iter(domains.into_values()), is_fleet(registry))
     })

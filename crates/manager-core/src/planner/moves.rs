@@ -351,7 +351,7 @@ impl Plan<'_> {
         let promised =
             (registry.groups_of(former)).map(|it| registry.volumes_in(it.id).quota_parts);
         let can_keep = (registry.servers[&former].intent == Intent::Keep || self.is_dead(joiner))
-            && promised.sum::<u64>() <= usable_parts(registry, former);
+            && usable_parts(registry, former).is_none_or(|it| promised.sum::<u64>() <= it);
         let bytes = self.space.shard_bytes(group.id);
         let others = self.eligible(loads, group, joiner, loads.candidates.iter().copied());
         can_keep || (others.into_iter()).any(|it| it != former && self.space.has_room(it, bytes))
@@ -535,12 +535,20 @@ impl Plan<'_> {
         // The quotas may have more than their data needs.
         if let Some(&target) = eligible.first() {
             self.quotas.withhold_spare_space(true);
-            if self.quotas.reclaim(registry, &[target, leaver], None) {
+            // That f servers have no room may be a lie, and is no reason to purge anything.
+            if self.quotas.reclaim(registry, &[target, leaver], None)
+                || eligible.len() > group.code.faults()
+                    && self.quotas.call_on_trash(registry, target)
+            {
                 return Ok(None);
             }
         }
+        let hint = match registry.trash().is_empty() {
+            true => "",
+            false => "; a purge of the trash may make some",
+        };
         Err(format!(
-            "no server that could take its shard of group {} is up and has room",
+            "no server that could take its shard of group {} is up and has room{hint}",
             group.id
         ))
     }
@@ -686,7 +694,7 @@ impl Plan<'_> {
         );
 
         let entry = &self.registry.servers[&leaver];
-        let has_shrunk = entry.capacity.slots < entry.peak_slots;
+        let has_shrunk = entry.slots().is_some_and(|it| it < entry.peak_slots);
         if matches!(cause, Cause::Overfull(_)) || cause == Cause::Rebalance && has_shrunk {
             self.memory.relieved_at.insert(leaver, self.liveness.now());
         }

@@ -254,7 +254,7 @@ impl<'a> Placer<'a> {
     /// How many groups the volume should have, and how many new ones it may.
     fn useful_groups(&self, size_bytes: u64) -> RangeInclusive<usize> {
         let capacities =
-            kept_servers(self.registry).map(|it| quotas::usable_parts(self.registry, it));
+            kept_servers(self.registry).filter_map(|it| quotas::usable_parts(self.registry, it));
         let mut capacities = Vec::from_iter(capacities);
         capacities.sort_unstable();
         let median_parts = capacities.get(capacities.len() / 2).copied().unwrap_or(0);

@@ -27,31 +27,40 @@ pub(super) enum Purpose {
     Close,
 }
 
-/// Whether quotas must fit the server. One that is given up may be gone, and must not hold up the others.
-/// No wish overfills a server that still has room for the data.
+/// Whether quotas must fit the server. One that is given up may be gone, and must not hold up the others. Nor
+/// does one whose size is unknown. No wish overfills a server that still has room for the data.
 pub(super) fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
-    let may_overflow = || {
-        purpose != Purpose::Wish || needed_parts(registry, server) >= usable_parts(registry, server)
-    };
-    registry.servers[&server].intent != Intent::Abandon
-        && !(is_undersized(registry, server) && may_overflow())
+    limit_parts(registry, server, purpose).is_some()
 }
 
-/// The parts of the server that holders may be promised.
-pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
-    let slots = registry.servers[&server].capacity.slots;
-    (slots.saturating_sub(CLOSERS_PARTS)).clamp(
+/// The parts of the server that may be promised for this purpose, if it is binding.
+pub(super) fn limit_parts(registry: &Registry, server: ServerId, purpose: Purpose) -> Option<u64> {
+    let (entry, usable_parts) = (&registry.servers[&server], usable_parts(registry, server)?);
+    let may_overflow =
+        || purpose != Purpose::Wish || needed_parts(registry, server) >= usable_parts;
+    match purpose {
+        _ if entry.intent == Intent::Abandon => None,
+        _ if is_undersized(registry, server) && may_overflow() => None,
+        Purpose::Close => entry.slots(),
+        Purpose::Need | Purpose::Wish => Some(usable_parts),
+    }
+}
+
+/// The parts of the server that holders may be promised, if its size is known.
+pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> Option<u64> {
+    let slots = registry.servers[&server].slots()?;
+    Some((slots.saturating_sub(CLOSERS_PARTS)).clamp(
         slots * MIN_PROMISED_PERCENT / 100,
         slots * MAX_PROMISED_PERCENT / 100,
-    )
+    ))
 }
 
 /// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
 pub(crate) fn usable_log_bytes(registry: &Registry, server: ServerId) -> u64 {
-    match registry.servers[&server].capacity.row_bytes {
+    match registry.servers[&server].capacity.map(|it| it.row_bytes) {
         // No store has so little. A liar must not shrink the logs that it is in.
-        ..MIN_ROW_BYTES => u64::MAX / 4,
-        row_bytes => row_bytes / 4 * 3,
+        None | Some(..MIN_ROW_BYTES) => u64::MAX / 4,
+        Some(row_bytes) => row_bytes / 4 * 3,
     }
 }
 
@@ -65,8 +74,8 @@ pub(super) fn needed_parts(registry: &Registry, server: ServerId) -> u64 {
 
 /// The parts that the volumes' data leaves for new blocks, unless the server's groups write past it.
 pub(crate) fn room_parts(registry: &Registry, server: ServerId) -> Option<u64> {
-    is_binding(registry, server, Purpose::Need)
-        .then(|| usable_parts(registry, server).saturating_sub(needed_parts(registry, server)))
+    let limit_parts = limit_parts(registry, server, Purpose::Need)?;
+    Some(limit_parts.saturating_sub(needed_parts(registry, server)))
 }
 
 /// Whether the volumes' data leaves less than a fifth of the server.
@@ -76,16 +85,15 @@ pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
 
 /// By how many parts that is so.
 pub(crate) fn excess_parts(registry: &Registry, server: ServerId) -> u64 {
-    needed_parts(registry, server).saturating_sub(usable_parts(registry, server) / 5 * 4)
+    let excess = |usable_parts| needed_parts(registry, server).saturating_sub(usable_parts / 5 * 4);
+    usable_parts(registry, server).map_or(0, excess)
 }
 
 /// Whether the volumes' data leaves the server next to no room for new blocks.
 pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
-    let (needed_parts, usable_parts) = (
-        needed_parts(registry, server),
-        usable_parts(registry, server),
-    );
-    needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
+    let needed_parts = needed_parts(registry, server);
+    let is_short = |usable: u64| needed_parts + (usable / 100).max(FULL_MARGIN_PARTS) >= usable;
+    needed_parts > 0 && usable_parts(registry, server).is_some_and(is_short)
 }
 
 /// Whether the server is full, and its groups write past it. It then helps them to no quorum.

@@ -334,7 +334,7 @@ impl Loans {
             shares_in_use += volumes.in_use;
             credit += self.group_credits.get(&group.id).unwrap_or(&0.0) / self.unit;
         }
-        let parts = usable_parts(registry, server).saturating_sub(charged_parts);
+        let parts = usable_parts(registry, server).map_or(0, |it| it.saturating_sub(charged_parts));
         // A reserve is refilled once half of it has gone.
         let least_parts = parts.div_ceil(MIN_RESERVE_FRACTION);
         let burst_parts = self.bursts.get(&server).map_or(0, |&(_, parts)| 2 * parts);
@@ -382,13 +382,14 @@ pub(super) fn ahead_parts(registry: &Registry, volume: &Volume, wished_parts: u6
         let present = registry.volume(volume.id);
         let is_counted = !present.is_idle() && present.log.seat_of(server).is_some();
         let holders = registry.logs_on(server).in_use + u64::from(!is_counted);
-        let usable_parts = usable_parts(registry, server);
+        let usable_parts = usable_parts(registry, server)?;
         // The earlier holders keep what they have, so later ones get less than an equal share.
         let common_parts = (usable_parts / AHEAD_FRACTION).max(parts_for(volume, MIN_AHEAD_BYTES));
-        (common_parts / (2 * holders - 1)).max(wished_parts.min(usable_parts / MAX_AHEAD_FRACTION))
+        let wished_parts = wished_parts.min(usable_parts / MAX_AHEAD_FRACTION);
+        Some((common_parts / (2 * holders - 1)).max(wished_parts))
     };
     servers_of(registry, volume)
-        .map(at)
+        .filter_map(at)
         .fold(parts_for(volume, MAX_AHEAD_BYTES), u64::min)
         .max(first_writes_parts(registry, volume))
 }

@@ -51,6 +51,10 @@ const LOANS_PER_REVIEW: usize = 64;
 /// How often the servers' promises are compared with their sizes, and volumes that could give nothing are forgiven.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
+/// Twice the largest write of an NBD client. A holder that has room for so much more can store something, and so
+/// prove a greater need. Nothing is destroyed for it until then.
+const BACKLOG_BYTES: u64 = 64 << 20;
+
 pub(crate) struct Quotas {
     pub(crate) promises: Promises,
     loans: Loans,
@@ -112,8 +116,9 @@ impl Quotas {
         let limit_parts = limit_parts(registry, next);
         let (needed_parts, wished_parts) =
             (needed_parts.min(limit_parts), wished_parts.min(limit_parts));
-        *next = self.grant_need(registry, next, needed_parts, wished_parts)?;
-        let credible_parts = needed_parts.min(credible_parts(registry, liveness, next));
+        *next = self.grant_need((registry, liveness), next, needed_parts, wished_parts)?;
+        let credible_parts = credible_parts(registry, liveness, next, FIRST_WRITES_BYTES);
+        let credible_parts = credible_parts.min(needed_parts);
         (self.rounds).note_need(next.id, credible_parts.min(quota_parts(next)));
 
         // A holder whose quota must rise is in no position to return any.
@@ -139,7 +144,7 @@ impl Quotas {
 
     fn grant_need(
         &mut self,
-        registry: &Registry,
+        (registry, liveness): (&Registry, &Liveness),
         next: &Volume,
         needed_parts: u64,
         wished_parts: u64,
@@ -161,14 +166,24 @@ impl Quotas {
             (self.promises).raise(registry, &mut granted, borrowed_parts, purpose);
         }
         let short = (self.promises).raise(registry, &mut granted, needed_parts, Purpose::Need);
-        let is_reclaiming = self.reclaim(registry, &short, Some(next.id));
+        let is_credible = || {
+            next.is_used_by(&registry.meta.manager)
+                || quota_parts(&granted) < credible_parts(registry, liveness, next, BACKLOG_BYTES)
+                || mutant!(purges_for_any_need)
+        };
+        let is_credible = !short.is_empty() && is_credible();
+        let mut is_reclaiming = false;
+        for &server in &short {
+            is_reclaiming |= self.reclaim(registry, &[server], Some(next.id))
+                || is_credible && self.call_on_trash(registry, server);
+        }
 
         // No sharer can read while a close waits.
         let may_wait = next.is_shared() || !is_sharing && registry.mode(next.id) == Mode::Sole;
         if !short.is_empty() && granted.shares == next.shares && may_wait {
             if is_reclaiming {
                 return Err(Reclaiming);
-            } else if !next.log.is_fenced {
+            } else if !next.log.is_fenced && is_credible {
                 self.refused.insert(next.id);
             }
         }
@@ -344,13 +359,17 @@ impl Quotas {
     ) -> bool {
         let mut is_coming = false;
         for &server in servers {
-            let is_freed =
+            is_coming |=
                 self.rounds.press(registry, server, except) | self.promises.is_freeing(server);
-            let needs_trash = !is_freed && registry.has_trash_on(server);
-            self.starved.extend(needs_trash.then_some(server));
-            is_coming |= is_freed || needs_trash;
         }
         is_coming
+    }
+
+    /// A real need has found no room on the server, and no loan to recall. Returns whether the trash has some.
+    pub(crate) fn call_on_trash(&mut self, registry: &Registry, server: ServerId) -> bool {
+        let has_trash = registry.has_trash_on(server);
+        self.starved.extend(has_trash.then_some(server));
+        has_trash
     }
 
     /// The servers on which only the trash can meet a need.
@@ -473,7 +492,7 @@ impl Quotas {
     /// Every volume on a server whose capacity has been lowered below its promises gives its loan back.
     fn relieve_shrunken(&mut self, registry: &Registry) {
         for id in std::mem::take(&mut self.shrunken) {
-            let slots = registry.servers.get(&id).map(|it| it.capacity.slots);
+            let slots = registry.servers.get(&id).and_then(|it| it.slots());
             if slots.is_some_and(|slots| self.promises.promised_parts(registry, id) > slots)
                 && is_binding(registry, id, Purpose::Wish)
                 && self.reclaim(registry, &[id], None)
@@ -527,10 +546,11 @@ fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u6
     volume.shares.iter().map(of_share).sum()
 }
 
-/// The most that a holder can keep for its need while others lack room. A liar would claim all that there is.
-fn credible_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u64 {
+/// The most that a holder's need is believed while others lack room, with so many bytes that it has yet to store.
+/// A liar would claim all that there is.
+fn credible_parts(registry: &Registry, liveness: &Liveness, volume: &Volume, bytes: u64) -> u64 {
     let parts = stored_parts(registry, liveness, volume).max(live_parts(volume));
-    charge_parts(volume, 2 * parts + parts_for(volume, FIRST_WRITES_BYTES))
+    charge_parts(volume, 2 * parts + parts_for(volume, bytes))
 }
 
 /// Whether a member says that it has no room in the quota for what it must rebuild. Only a lying holder

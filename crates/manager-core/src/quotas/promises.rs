@@ -13,7 +13,7 @@ use stonework_map::{GroupId, ServerId, Share, Volume, VolumeId};
 use stonework_mutant::mutant;
 use stonework_volume::quota_parts;
 
-use super::disks::{Purpose, is_binding, room_parts, usable_log_bytes, usable_parts};
+use super::disks::{Purpose, limit_parts, room_parts, usable_log_bytes, usable_parts};
 use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::needs::{Needs, Space};
 use crate::registry::{Registry, log_members, members, sources};
@@ -47,9 +47,10 @@ impl Promises {
         promises
     }
 
-    /// The parts that the server can still promise to holders.
+    /// The parts that the server is known to have left for holders.
     pub(crate) fn free_parts(&self, registry: &Registry, server: ServerId) -> u64 {
-        usable_parts(registry, server).saturating_sub(self.promised_parts(registry, server))
+        let usable_parts = usable_parts(registry, server).unwrap_or(0);
+        usable_parts.saturating_sub(self.promised_parts(registry, server))
     }
 
     /// The bytes that the server can still promise to logs.
@@ -108,11 +109,7 @@ impl Promises {
             .iter()
             .flat_map(|it| sources(registry.group(it.group)).chain(registry.newcomer(it.group)))
         {
-            let limit_parts = match purpose {
-                _ if !is_binding(registry, server, purpose) => u64::MAX,
-                Purpose::Close => registry.servers[&server].capacity.slots,
-                _ => usable_parts(registry, server),
-            };
+            let limit_parts = limit_parts(registry, server, purpose).unwrap_or(u64::MAX);
             let taken_parts = self.promised_parts(registry, server)
                 + raised.get(&server).map_or(0, |it| it.parts);
             left.insert(server, limit_parts.saturating_sub(taken_parts));

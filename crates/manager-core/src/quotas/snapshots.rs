@@ -12,6 +12,7 @@ use stonework_volume::{quota_parts, rewrite_parts};
 use super::disks::Purpose;
 use super::promises::{Promises, fits_beside_charges};
 use super::stored_parts;
+use crate::destruction::{Proof, destroy};
 use crate::liveness::Liveness;
 use crate::needs::{held_parts, trim_charge};
 use crate::registry::Registry;
@@ -69,12 +70,7 @@ pub(super) fn charge_pins(
     }
     for id in added {
         if !registry.volumes[&next.id].deleted_snapshots.contains(&id) {
-            let volume = &registry.volumes[&next.id].name;
-            tracing::warn!(
-                volume,
-                "calling a snapshot off, since the disks have filled"
-            );
-            registry.want_snapshot_deleted(next.id, id);
+            destroy(registry, Proof::DisksHaveFilled(next.id, id));
         }
     }
     Vec::new()
@@ -90,11 +86,6 @@ pub(super) fn delete_temporary(registry: &mut Registry, volume: VolumeId) {
         is_temporary_snapshot_name(&it.name) || stonework_control::is_backup_snapshot_name(&it.name)
     });
     for id in Vec::from_iter(temporary.filter_map(|it| registry.snapshot_named(volume, &it.name))) {
-        let snapshot = registry.subject_name(volume, Some(id));
-        tracing::warn!(
-            snapshot,
-            "deleting a temporary snapshot, since its volume has no room for writes"
-        );
-        registry.want_snapshot_deleted(volume, id);
+        destroy(registry, Proof::WriteNeedsRoom(volume, id));
     }
 }

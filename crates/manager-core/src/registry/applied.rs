@@ -1,7 +1,5 @@
 //! The log of the admins' latest changes, by which a request that is sent again acts only once.
 
-use stonework_map::VolumeId;
-
 use super::state::IdempotencyKey;
 use super::{Registry, Target};
 use crate::names;
@@ -36,19 +34,6 @@ impl Registry {
         let key = applied.rfind(|it| it.request == request);
         (key.into_iter().flat_map(|it| &it.targets))
             .any(|it| matches!(it, Target::Node(_) | Target::Tenancy(_)))
-    }
-
-    /// The volume that was last deleted under this name. If the log has forgotten that, it is the newest.
-    pub(crate) fn last_deleted(&self, name: &str) -> Option<VolumeId> {
-        let volumes = &self.state.volumes;
-        let is_meant =
-            |id: &VolumeId| (volumes.get(id)).is_some_and(|it| it.is_deleted && it.name == name);
-        let logged = (self.state.idempotency_keys.values()).filter_map(|it| it.ids().next());
-        volumes
-            .keys()
-            .copied()
-            .chain(logged.map(VolumeId))
-            .rfind(is_meant)
     }
 
     /// How many of the admins' changes have ever been applied, which is the number of the next. Each

@@ -157,10 +157,10 @@ fn server_entry() -> ServerEntry {
         maintenance_until: Some(10),
         address: Some("c".into()),
         relocations: 3,
-        capacity: Capacity {
+        capacity: Some(Capacity {
             slots: 4,
             row_bytes: 5,
-        },
+        }),
         peak_slots: 9,
         standing,
         groups_ever: [GroupId(6)].into(),

@@ -54,6 +54,7 @@ use stonework_map::{
 
 pub(crate) use self::attachments::MAX_ATTACHMENTS;
 use self::attachments::VolumeAttachments;
+pub(crate) use self::backups::BackupNotes;
 pub(crate) use self::events::{Event, RecordRef};
 pub(crate) use self::format::FormatState;
 use self::group_changes::GroupChanges;
@@ -66,6 +67,7 @@ pub(crate) use self::state::{
 };
 pub use self::state::{Meta, State};
 pub(crate) use self::terms::{MAX_TERM, term_of};
+pub(crate) use self::trash::Freed;
 use crate::overrides::Overrides;
 use crate::rows::Change;
 

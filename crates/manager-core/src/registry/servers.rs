@@ -182,9 +182,9 @@ impl Registry {
     pub(crate) fn set_capacity(&mut self, id: ServerId, capacity: Capacity) {
         // An absurd claim must not make the server's true size look like a loss ever after.
         let is_plausible = (self.servers.iter())
-            .any(|(&other, it)| other != id && it.capacity.slots >= capacity.slots / 4);
+            .any(|(&other, it)| other != id && it.slots().unwrap_or(0) >= capacity.slots / 4);
         let entry = self.state.servers.edit(&id);
-        entry.capacity = capacity;
+        entry.capacity = Some(capacity);
         if is_plausible || entry.peak_slots == 0 {
             entry.peak_slots = entry.peak_slots.max(capacity.slots);
         }
@@ -193,7 +193,7 @@ impl Registry {
     /// An admin keeps the server as it is, so its present size is believed.
     pub(crate) fn accept_capacity(&mut self, id: ServerId) {
         let entry = self.state.servers.edit(&id);
-        entry.peak_slots = entry.capacity.slots;
+        entry.peak_slots = entry.slots().unwrap_or(0);
     }
 
     /// An admin has given the server so many slots.

@@ -14,11 +14,19 @@ impl Registry {
 
     /// Whether no host may get a log of the volume, since it belongs to a set that is being taken.
     pub(crate) fn is_held_still(&self, id: VolumeId) -> bool {
-        (self.open_sets.values().flatten()).any(|it| it.0 == id) && !mutant!(sets_hold_nothing)
+        let holds = |members: &Vec<(VolumeId, PinId)>| {
+            members.iter().any(|it| it.0 == id) && members.iter().any(|&it| self.is_pending(it))
+        };
+        self.open_sets.values().any(holds) && !mutant!(sets_hold_nothing)
     }
 
     pub(crate) fn is_pending(&self, (volume, pin): (VolumeId, PinId)) -> bool {
         self.volumes[&volume].demanded_pins().any(|it| it == pin)
+    }
+
+    /// Whether it is pending, or was called off before any record had it.
+    pub(crate) fn is_unmade(&self, (volume, pin): (VolumeId, PinId)) -> bool {
+        (self.volumes[&volume].wanted_snapshots.iter()).any(|it| it.id == pin)
     }
 
     /// The fence goes before any petition, so no holder's commit makes one of these pins. Even an idle volume needs
@@ -45,7 +53,7 @@ impl Registry {
         for (&member, &set) in self.snapshot_sets.iter() {
             sets.entry(set).or_default().push(member);
         }
-        sets.retain(|_, members| members.iter().any(|&it| self.is_pending(it)));
+        sets.retain(|_, members| members.iter().any(|&it| self.is_unmade(it)));
         self.open_sets = sets;
     }
 }

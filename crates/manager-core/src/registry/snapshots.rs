@@ -12,6 +12,7 @@ use stonework_map::{Pin, PinId, Volume, VolumeId};
 
 use super::Registry;
 use super::state::WantedSnapshot;
+use crate::destruction::{Proof, destroy};
 use crate::names;
 
 impl Registry {
@@ -113,14 +114,16 @@ impl Registry {
         }
     }
 
-    /// Drops what is noted of the snapshots that the volume's new entry lacks, and of a deleted volume's back-ups.
+    /// Drops what is noted of the snapshots that the volume's new entry lacks, and of a purged volume's back-ups.
     pub(super) fn prune_notes(&mut self, id: VolumeId) {
         let (entry, all) = (
             &self.state.volumes[&id],
             (id, PinId(0))..=(id, PinId(u64::MAX)),
         );
         let is_taken = |&(_, pin): &(VolumeId, PinId)| entry.record.snapshot(pin).is_some();
-        (self.state.backups).retain_in(id..=id, |_| !entry.is_deleted);
+        (self.state.backups).retain_in(id..=id, |_| {
+            !entry.is_deleted || entry.trashed_at_seconds.is_some()
+        });
         self.state.origins.retain_in(all.clone(), is_taken);
         (self.state.images).retain_in(all.clone(), |it| is_taken(it) && !entry.is_deleted);
         (self.state.snapshot_sets).retain_in(all, |it| {
@@ -183,7 +186,7 @@ impl Registry {
             .snapshot_names(volume)
             .filter(|name| self.is_abandoned(name));
         for id in Vec::from_iter(abandoned.filter_map(|name| self.snapshot_named(volume, name))) {
-            self.want_snapshot_deleted(volume, id);
+            destroy(self, Proof::CommandIsGone(volume, id));
         }
     }
 

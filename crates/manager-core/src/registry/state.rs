@@ -123,6 +123,16 @@ pub(crate) struct Capacity {
     pub(crate) row_bytes: u64,
 }
 
+/// A row has zeros for a capacity that is unknown.
+fn write_capacity(value: &Option<Capacity>, writer: &mut impl io::Write) -> io::Result<()> {
+    value.unwrap_or_default().serialize(writer)
+}
+
+fn read_capacity(reader: &mut impl io::Read) -> io::Result<Option<Capacity>> {
+    let capacity = Capacity::deserialize_reader(reader)?;
+    Ok(Some(capacity).filter(|&it| it != Capacity::default()))
+}
+
 /// What the admin wants of a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Intent {
@@ -151,7 +161,9 @@ pub(crate) struct ServerEntry {
     pub(crate) address: Option<String>,
     /// Counts the changes of its address or key.
     pub(crate) relocations: u64,
-    pub(crate) capacity: Capacity,
+    /// Unknown until it has reported, also if a recovery has found the server in a group's record.
+    #[borsh(serialize_with = "write_capacity", deserialize_with = "read_capacity")]
+    pub(crate) capacity: Option<Capacity>,
     /// The slots that an admin last stated or accepted for it, or the most that it has claimed since.
     pub(crate) peak_slots: u64,
     pub(crate) standing: Standing,
@@ -180,13 +192,17 @@ impl ServerEntry {
             maintenance_until: None,
             address: None,
             relocations: 0,
-            capacity: Capacity::default(),
+            capacity: None,
             peak_slots: 0,
             standing: Standing::default(),
             groups_ever: BTreeSet::new(),
             scrubbed: (scrub, 0),
             has_blank_disk: false,
         }
+    }
+
+    pub(crate) fn slots(&self) -> Option<u64> {
+        self.capacity.map(|it| it.slots)
     }
 
     /// A seat of its last admitted run, against which a later standing shows what has happened since.
@@ -663,7 +679,7 @@ pub struct State {
     pub(crate) snapshot_sets: Table<(VolumeId, PinId), PinId>,
     /// The snapshots that any tenant may clone.
     pub(crate) images: Table<(VolumeId, PinId), ()>,
-    /// Only of volumes that are not deleted.
+    /// Only of volumes that are not purged.
     pub(crate) backups: Table<VolumeId, super::backups::BackupNotes>,
     /// The groups whose records [may be old](super::frozen).
     pub(crate) frozen_groups: Table<GroupId, Freeze>,

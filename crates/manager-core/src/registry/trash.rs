@@ -2,43 +2,78 @@
 
 use std::collections::BTreeSet;
 
-use stonework_map::{ServerId, VolumeId};
+use stonework_control::tenant_of;
+use stonework_map::{PinId, ServerId, Share, VolumeId};
 
 use super::{Registry, VolumeEntry, members};
 use crate::needs::Needs;
+
+/// What a purge would free on one server.
+#[derive(Clone, Copy)]
+pub(crate) struct Freed {
+    pub(crate) parts: u64,
+    /// Whether live clones would go on keeping most of the volume's data there.
+    pub(crate) is_inherited: bool,
+}
 
 impl Registry {
     pub(crate) fn trash(&self) -> &BTreeSet<VolumeId> {
         &self.trash
     }
 
-    /// Those that the manager may purge by itself. On an old copy of the state, any of the others might have been
-    /// restored since.
+    /// Whether the manager may purge the volume by itself. On an old copy of the state, one whose log has not
+    /// answered might have been restored since.
+    pub(crate) fn is_purgeable(&self, id: VolumeId) -> bool {
+        let is_checked = self.is_current() && !self.unchecked.contains(&id);
+        self.trash.contains(&id) && (is_checked || stonework_mutant::mutant!(purges_on_old_state))
+    }
+
     pub(crate) fn purgeable(&self) -> impl Iterator<Item = VolumeId> {
-        let is_checked = |id: &VolumeId| {
-            self.is_current() && !self.unchecked.contains(id)
-                || stonework_mutant::mutant!(purges_on_old_state)
-        };
-        self.trash.iter().copied().filter(is_checked)
+        (self.trash.iter().copied()).filter(|&id| self.is_purgeable(id))
+    }
+
+    /// The tenant's volumes in the trash.
+    pub(crate) fn trash_of(&self, tenant: &str) -> impl Iterator<Item = VolumeId> {
+        let trash = self.trash.iter().copied();
+        trash.filter(move |id| tenant_of(&self.volumes[id].name) == Some(tenant))
     }
 
     pub(crate) fn purges(&self) -> impl Iterator<Item = VolumeId> {
         self.purges.iter().copied()
     }
 
-    /// The parts that the volume's purge would free on the server, unless it can free none. A clone may be all that
+    /// What the volume's purge would free on the server, unless it can free nothing. Deleted clones may be all that
     /// keeps a deleted snapshot, and nobody knows how much only that takes.
-    pub(crate) fn freed_by_purge(&self, id: VolumeId, server: ServerId) -> Option<u64> {
+    pub(crate) fn freed_by_purge(&self, id: VolumeId, server: ServerId) -> Option<Freed> {
         let volume = self.volume(id);
         let has_server = |group| members(self.group(group)).any(|it| it == server);
-        let shares = volume.shares.iter().filter(|it| has_server(it.group));
-        let own_parts = shares.map(|it| Needs::of(volume, it).present_parts).sum();
+        let sum = |of: &dyn Fn(&Share) -> u64| -> u64 {
+            let shares = volume.shares.iter().filter(|it| has_server(it.group));
+            shares.map(of).sum()
+        };
+        let inherited = (volume.pins.iter()).filter(|it| self.has_live_heirs(id, it.id));
+        let kept_parts = inherited.map(|pin| sum(&|it| pin.view.catalog(it.group).parts));
+        let kept_parts = kept_parts.max().unwrap_or(0);
+        let parts = sum(&|it| Needs::of(volume, it).present_parts).saturating_sub(kept_parts);
+
         let keeps_pin = volume.ancestors().iter().any(|it| {
             let owner = self.volumes.get(&it.volume);
             owner.is_some_and(|owner| owner.record.snapshot(it.pin).is_none())
                 && it.catalogs.iter().any(|&(group, _)| has_server(group))
+                && !self.has_live_heirs(it.volume, it.pin)
         });
-        (own_parts > 0 || keeps_pin).then_some(own_parts)
+        (parts > 0 || keeps_pin).then(|| Freed {
+            parts,
+            is_inherited: 2 * kept_parts > sum(&|it| volume.held_parts(it)),
+        })
+    }
+
+    fn has_live_heirs(&self, volume: VolumeId, pin: PinId) -> bool {
+        let keys = (self
+            .tenants_heirs
+            .range((volume, String::new(), PinId(0))..))
+        .map(|it| it.0);
+        keys.take_while(|it| it.0 == volume).any(|it| it.2 == pin)
     }
 
     /// Whether some of the server's space could be had from the trash, or is on its way from there.

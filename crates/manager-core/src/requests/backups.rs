@@ -5,7 +5,7 @@ use stonework_control::{BackupCounts, BackupRequest, BackupView};
 use stonework_map::VolumeId;
 
 use crate::names;
-use crate::registry::Registry;
+use crate::registry::{BackupNotes, Registry};
 
 const MAX_PAGE_ROWS: usize = 512;
 
@@ -47,9 +47,14 @@ fn view(registry: &Registry, id: VolumeId, now_seconds: u64) -> BackupView {
     }
 }
 
+/// A volume in the trash keeps its notes, and gets no back-up.
+fn live_notes(registry: &Registry) -> impl Iterator<Item = (&VolumeId, &BackupNotes)> {
+    (registry.backups.iter()).filter(|(id, _)| !registry.is_deleted(**id))
+}
+
 pub(crate) fn counts(registry: &Registry, now_seconds: u64) -> BackupCounts {
     let mut counts = BackupCounts::default();
-    for notes in registry.backups.values() {
+    for (_, notes) in live_notes(registry) {
         counts.scheduled += u64::from(notes.schedule.is_some());
         counts.overdue += u64::from(notes.is_overdue(now_seconds));
         counts.failed += u64::from(notes.failure.is_some());
@@ -59,8 +64,8 @@ pub(crate) fn counts(registry: &Registry, now_seconds: u64) -> BackupCounts {
 
 /// A note for the status, if any volume's back-ups are overdue or failing.
 pub(crate) fn trouble(registry: &Registry, now_seconds: u64) -> Option<String> {
-    let troubled = (registry.backups.iter())
-        .filter(|(_, it)| it.is_overdue(now_seconds) || it.failure.is_some());
+    let troubled =
+        live_notes(registry).filter(|(_, it)| it.is_overdue(now_seconds) || it.failure.is_some());
     let names = names::list(troubled.map(|(id, _)| &*registry.volumes[id].name));
     (!names.is_empty()).then(|| {
         format!("the back-ups of {names} are overdue or failing; see `stonework backup status`")

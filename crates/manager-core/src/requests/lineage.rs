@@ -6,17 +6,22 @@
 //!
 //! **Rules.** Clones of the same contents share one pin. The manager flattens clones by itself, well before either
 //! limit is reached. A snapshot that would pass a limit all the same waits for those flattenings.
+//!
+//! A clone in the trash is not copied in advance, since those copies would fill the disks. It keeps its pin until the
+//! limit is reached, and is then purged, unless it is another tenant's.
 
 use std::collections::BTreeMap;
 
 use stonework_control::{
-    Cause, Refusal, RefusalKind, SnapshotName, is_temporary_snapshot_name, is_unfinished_import,
+    Cause, Refusal, RefusalKind, SnapshotName, is_backup_snapshot_name, is_temporary_snapshot_name,
+    is_unfinished_import, tenant_of,
 };
 use stonework_map::{Ancestry, Pin, PinId, VolumeId};
 use stonework_mutant::mutant;
 use stonework_volume::read_alike;
 
 use crate::audit::audit;
+use crate::destruction::{Proof, destroy};
 use crate::registry::Registry;
 
 /// From this depth on, a snapshot has its volume flattened. A clone that gets no snapshot ends its chain anyway.
@@ -65,7 +70,7 @@ pub(super) fn make_way_for_snapshot(
 
     // These last as long as one command, and nobody restores them.
     let is_fleeting = is_temporary_snapshot_name(snapshot)
-        || stonework_control::is_backup_snapshot_name(snapshot)
+        || is_backup_snapshot_name(snapshot)
         || is_unfinished_import(snapshot);
     let depth = if is_fleeting { 0 } else { depth(registry, id) };
     if depth >= FLATTENING_DEPTH {
@@ -81,11 +86,16 @@ pub(super) fn make_way_for_snapshot(
     let pins = entry.record.pins.len() + entry.wanted_snapshots.len();
     let unnamed = entry.record.pins.len() - entry.record.snapshots().count();
     let is_full = pins >= Pin::MAX;
-    let surplus = unnamed.saturating_sub(AMPLE_CLONES_PINS);
-    let is_room_coming = release_pins(registry, id, surplus.max(is_full.into()));
-    if is_room_coming && (is_full || is_for_clones(snapshot) && unnamed >= MAX_CLONES_PINS) {
+    let beyond_limit = match is_for_clones(snapshot) {
+        true => (unnamed + 1).saturating_sub(MAX_CLONES_PINS),
+        false => 0,
+    };
+    let lacking = beyond_limit.max(is_full.into());
+    let Released { copied, purged } = release_pins(registry, id, unnamed, lacking);
+    // A purge takes only a moment, so a clone need not wait for one while the record has room.
+    if copied > 0 && purged < lacking || is_full && purged > 0 {
         return not_yet(format!(
-            "{volume} keeps too many of its earlier states for clones, some of which are being flattened"
+            "{volume} keeps too many of its earlier states for clones, some of which are being flattened or purged"
         ));
     }
     if is_full {
@@ -105,12 +115,60 @@ fn depth(registry: &Registry, id: VolumeId) -> usize {
     usize::from(volume.view.inherits) * volume.ancestors().len()
 }
 
-/// Flattens the heirs of so many of the volume's unnamed pins, of those with the fewest. Returns whether there are
-/// any. A pin that an heir's own pin needs would stay all the same.
-fn release_pins(registry: &mut Registry, id: VolumeId, count: usize) -> bool {
-    if count == 0 {
-        return false;
+/// How many of a volume's pins are about to go, by flattenings and by purges.
+#[derive(Default)]
+struct Released {
+    copied: usize,
+    purged: usize,
+}
+
+/// Flattens the live heirs of the unnamed pins that are more than ample, of those with the fewest. The trash gives way
+/// only as far as that leaves pins `lacking`.
+fn release_pins(registry: &mut Registry, id: VolumeId, unnamed: usize, lacking: usize) -> Released {
+    if unnamed <= AMPLE_CLONES_PINS && lacking == 0 {
+        return Released::default();
     }
+    let is_deleted = |heir: &VolumeId| registry.is_deleted(*heir);
+    let (mut dead, mut live): (Vec<_>, Vec<_>) = (heirs_of_unneeded_pins(registry, id).into_iter())
+        .partition(|it| it.iter().all(is_deleted));
+    let surplus = (unnamed - dead.len()).saturating_sub(AMPLE_CLONES_PINS);
+
+    live.iter_mut()
+        .for_each(|set| set.retain(|it| !is_deleted(it)));
+    live.retain(|set| set.iter().all(|&it| can_leave(registry, it)));
+    let has_pins = |set: &[VolumeId]| set.iter().any(|&it| !registry.volume(it).pins.is_empty());
+    live.sort_by_key(|set| (has_pins(set), set.len()));
+    live.truncate(surplus.max(usize::from(lacking > 0 && unnamed < MAX_CLONES_PINS)));
+
+    let tenant = |it: &VolumeId| tenant_of(&registry.volumes[it].name);
+    let is_strangers = |heir: &VolumeId| tenant(heir) != tenant(&id);
+    dead.iter_mut()
+        .for_each(|set| set.retain(|it| registry.trash().contains(it)));
+    dead.retain(|set| match set.iter().any(is_strangers) {
+        true => set.iter().all(|&it| can_leave(registry, it)),
+        false => set.iter().all(|&it| registry.is_purgeable(it)),
+    });
+    // The pins whose heirs are purged already come first.
+    dead.sort_by_key(|set| (set.iter().map(|it| registry.volumes[it].trashed_at_seconds)).max());
+    dead.truncate(lacking.saturating_sub(live.len()));
+    let (strangers, own): (Vec<_>, Vec<_>) =
+        (dead.into_iter()).partition(|set| set.iter().any(is_strangers));
+    live.extend(strangers);
+
+    for &heir in live.iter().flatten() {
+        flatten(registry, heir);
+    }
+    for &heir in own.iter().flatten() {
+        destroy(registry, Proof::PinIsNeeded(heir));
+    }
+    Released {
+        copied: live.len(),
+        purged: own.len(),
+    }
+}
+
+/// The heirs of each pin that the volume keeps only for them.
+fn heirs_of_unneeded_pins(registry: &Registry, id: VolumeId) -> Vec<Vec<VolumeId>> {
     let mut heirs = BTreeMap::<PinId, Vec<VolumeId>>::new();
     for &heir in registry.kept_volumes() {
         let ancestors = registry.volume(heir).ancestors().iter();
@@ -118,23 +176,16 @@ fn release_pins(registry: &mut Registry, id: VolumeId, count: usize) -> bool {
             heirs.entry(ancestor.pin).or_default().push(heir);
         }
     }
-
     let volume = registry.volume(id);
-    let can_leave = |&heir: &VolumeId| {
-        registry
-            .volume(heir)
-            .pins
-            .iter()
-            .all(|it| !it.view.inherits)
-    };
     let unneeded = (volume.pins.iter()).filter(|it| it.name.is_empty() && !volume.is_fork(it));
-    let mut sets = Vec::from_iter(unneeded.filter_map(|it| heirs.remove(&it.id)));
-    sets.retain(|set| set.iter().all(can_leave));
-    sets.sort_by_key(Vec::len);
-    for &heir in sets.iter().take(count).flatten() {
-        flatten(registry, heir);
-    }
-    !sets.is_empty()
+    Vec::from_iter(unneeded.map(|it| heirs.remove(&it.id).unwrap_or_default()))
+}
+
+/// Whether a flattening ends the clone's need of its ancestors. A pin of its own would go on inheriting, but the next
+/// back-up replaces the one that the last has left.
+fn can_leave(registry: &Registry, heir: VolumeId) -> bool {
+    let mut pins = registry.volume(heir).pins.iter();
+    pins.all(|it| !it.view.inherits || is_backup_snapshot_name(&it.name))
 }
 
 fn flatten(registry: &mut Registry, id: VolumeId) {

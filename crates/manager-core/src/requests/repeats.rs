@@ -38,26 +38,22 @@ pub(crate) fn check_not_gone(revoked: Revoked, request: &AdminRequest) -> Result
         (registry.idempotency_keys.values()).any(|it| it.targets == targets)
     };
     let gone = match request {
-        AdminRequest::PurgeVolume { name, .. }
-            if new_name_of(name).is_none()
-                && super::trash::last_bearer(registry, name).is_some() =>
-        {
-            return Ok(());
-        }
-        AdminRequest::PurgeVolume { name, .. }
-            if let Err(gone) = registry.find_volume(name)
-                && new_name_of(name).is_some() =>
-        {
-            return Err(gone);
-        }
         AdminRequest::DeleteVolume { name, .. } | AdminRequest::PurgeVolume { name, .. }
-            if let Err(gone) = registry.find_volume(name)
-                && let Some(id) = registry.last_deleted(name)
-                && new_name_of(name).is_none() =>
+            if let Err(gone) = registry.find_volume(name) =>
         {
-            // Servers that have been removed since can confirm nothing any more.
-            if log_members(registry.volume(id)).all(|it| registry.servers.contains_key(&it)) {
-                check_deletion(registry, liveness, id)?;
+            let bearers = (registry.volumes.iter()).filter(|(_, it)| it.name == *name);
+            let bearers = Vec::from_iter(bearers.map(|(&id, _)| id));
+            if bearers.is_empty() || new_name_of(name).is_some() {
+                return Err(gone);
+            }
+            if let AdminRequest::PurgeVolume { .. } = request {
+                super::trash::check_name_is_not_trashed(registry, name)?;
+            }
+            // Any of them may be meant. Servers that have been removed since can confirm nothing any more.
+            for id in bearers {
+                if log_members(registry.volume(id)).all(|it| registry.servers.contains_key(&it)) {
+                    check_deletion(registry, liveness, id)?;
+                }
             }
             gone
         }

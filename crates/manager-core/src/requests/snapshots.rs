@@ -48,6 +48,11 @@ pub(crate) fn create_set(
         return Err(Refusal::new(RefusalKind::Invalid, message));
     }
     if find_set(registry, names).is_some() {
+        // A set that is pending may yet be called off.
+        for name in names {
+            registry.find_volume_to_change(&name.volume)?;
+            registry.find_snapshot(name)?;
+        }
         return Err(Refusal::new(
             RefusalKind::Exists,
             "these snapshots exist already, as one set",

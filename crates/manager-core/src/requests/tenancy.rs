@@ -36,6 +36,12 @@ pub(crate) fn apply(
                 names::check("node", host)?;
             }
             audit!(INFO, tenant = name, ?allowance, "set a tenant's allowance");
+            // A snapshot of the state must not purge the tenant's trash by the lower limit.
+            if (registry.tenants.get(&name))
+                .is_some_and(|it| it.max_volumes < allowance.max_volumes)
+            {
+                registry.note_ended_right(&format!("the former limit of {name}"));
+            }
             registry.put_tenant(name, allowance);
         }
         RemoveTenant { name } => remove_tenant(registry, &name)?,
@@ -104,6 +110,7 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
             .because(Cause::HasVolumes)
             .hint("delete or rename them first"));
     }
+    super::trash::purge_all_of(registry, name)?;
 
     let scope = Scope::Tenant {
         tenant: name.into(),
@@ -113,7 +120,6 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
         registry.note_ended_right(&format!("the API tokens of {name}"));
     }
     registry.remove_tenant(name);
-    super::trash::limit(registry, name);
     audit!(INFO, tenant = name, tokens, "removed a tenant");
     Ok(())
 }

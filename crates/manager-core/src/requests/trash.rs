@@ -1,17 +1,18 @@
 //! Listing, restoring and purging the volumes in the [trash](crate::trash).
 
 use std::ops::Bound;
-use std::time::Duration;
 
 use stonework_control::{Refusal, RefusalKind, TrashView, tenant_of};
 use stonework_map::VolumeId;
 
 use super::volumes::name_is_taken;
 use crate::audit::audit;
+use crate::destruction::{Proof, destroy};
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::Registry;
 use crate::status::trashed_bytes;
+use crate::trash::Trash;
 use crate::{confirmation, names, trash};
 
 /// It is more than a page of the HTTP API has, which therefore knows whether another follows.
@@ -24,7 +25,7 @@ const TRASHED_PER_VOLUME: u64 = 10;
 pub(crate) fn list(
     registry: &Registry,
     (tenant, after): (Option<String>, Option<VolumeId>),
-    keep_time: Duration,
+    times: (&Trash, u64),
 ) -> Vec<TrashView> {
     let rest = (
         after.map_or(Bound::Unbounded, Bound::Excluded),
@@ -33,13 +34,13 @@ pub(crate) fn list(
     let page = (registry.trash().range(rest))
         .filter(|id| tenant.is_none() || tenant_of(&registry.volumes[id].name) == tenant.as_deref())
         .take(MAX_PAGE_ROWS);
-    page.flat_map(|&id| show(registry, id, keep_time)).collect()
+    page.flat_map(|&id| show(registry, id, times)).collect()
 }
 
 pub(crate) fn show(
     registry: &Registry,
     id: VolumeId,
-    keep_time: Duration,
+    (trash, now_seconds): (&Trash, u64),
 ) -> Result<TrashView, Refusal> {
     check_is_trashed(registry, id)?;
     let entry = &registry.volumes[&id];
@@ -49,8 +50,8 @@ pub(crate) fn show(
         size_bytes: entry.size_bytes,
         stored_bytes: trashed_bytes(&entry.record),
         snapshots: entry.record.snapshots().count() as u32,
-        deleted_at_seconds: trash::purge_at_seconds(registry, id, Duration::ZERO),
-        purge_at_seconds: trash::purge_at_seconds(registry, id, keep_time),
+        deleted_at_seconds: entry.trashed_at_seconds.unwrap_or(0),
+        purge_at_seconds: trash.purge_at_seconds(id, now_seconds),
     })
 }
 
@@ -121,22 +122,42 @@ pub(crate) fn purge(
     Ok(())
 }
 
-/// The volume that last had this name, if none has it now and that one is in the trash.
-pub(crate) fn last_bearer(registry: &Registry, name: &str) -> Option<VolumeId> {
-    let is_free = !registry.volume_names().contains_key(name);
-    let id = is_free.then(|| registry.last_deleted(name)).flatten();
-    id.filter(|id| registry.trash().contains(id))
+/// Refuses a purge by a name that only volumes in the trash have had. The one that is meant may be purged already, and a
+/// restored manager may never have heard of it.
+pub(crate) fn check_name_is_not_trashed(registry: &Registry, name: &str) -> Result<(), Refusal> {
+    let bearers = (registry.trash().iter()).filter(|id| registry.volumes[id].name == name);
+    let ids = Vec::from_iter(bearers.map(|id| format!("{name}={id}")));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "only the trash has a volume named {name}, and a name alone purges nothing from there"
+    );
+    Err(Refusal::new(RefusalKind::Exists, message).hint(format!(
+        "give `stonework trash purge` the one that you mean: {}",
+        names::list(ids.iter().map(String::as_str))
+    )))
 }
 
-/// Purges the tenant's oldest volumes, until it has no more in the trash than it may. One that has been removed
-/// may have none, or the next tenant of its name would get them.
+/// After a deletion, purges the tenant's oldest volume if it has more in the trash than it may. A restore may have
+/// brought back a lower limit than the one under which earlier volumes were made, so those do not count.
 pub(crate) fn limit(registry: &mut Registry, tenant: &str) {
-    let max_volumes = registry.tenants.get(tenant).map_or(0, |it| it.max_volumes);
-    let own = registry.trash().iter().copied();
-    let own = own.filter(|id| tenant_of(&registry.volumes[id].name) == Some(tenant));
-    let own = trash::oldest_first(registry, own);
-    let excess = (own.len() as u64).saturating_sub(max_volumes.saturating_mul(TRASHED_PER_VOLUME));
-    for id in own.into_iter().take(excess as usize) {
-        trash::purge(registry, id, "its tenant may keep no more");
+    let Some(allowance) = registry.tenants.get(tenant) else {
+        return;
+    };
+    let counted = (registry.trash_of(tenant)).filter(|id| id.0 >= registry.meta.resumed_at);
+    let counted = trash::oldest_first(registry, counted);
+    if counted.len() as u64 > allowance.max_volumes.saturating_mul(TRASHED_PER_VOLUME) {
+        destroy(registry, Proof::TenantKeepsTooMany(counted[0]));
     }
+}
+
+/// Purges all that a tenant has in the trash, or the next tenant of its name would get that.
+pub(crate) fn purge_all_of(registry: &mut Registry, tenant: &str) -> Result<(), Refusal> {
+    let own = Vec::from_iter(registry.trash_of(tenant));
+    (own.iter()).try_for_each(|&id| registry.check_relearned(id))?;
+    for id in own {
+        trash::purge(registry, id, "its tenant is removed");
+    }
+    Ok(())
 }

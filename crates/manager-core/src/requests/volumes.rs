@@ -388,7 +388,7 @@ pub(crate) fn delete(
         to_trash = trashed_at_seconds.is_some(),
         "deleted a volume"
     );
-    if let Some(tenant) = tenant_of(name).filter(|&it| registry.tenants.contains_key(it)) {
+    if let Some(tenant) = tenant_of(name).filter(|_| trashed_at_seconds.is_some()) {
         super::trash::limit(registry, tenant);
     }
     Ok(id)

@@ -268,7 +268,7 @@ impl<'a> HealthReport<'a> {
         notes.extend(self.lost_logs_of_deleted_volumes());
         if !troubled_trash.is_empty() {
             notes.push(format!(
-                "servers are missing for {troubled_trash} in the trash; if they are gone for good, run `stonework trash purge`"
+                "servers are missing for {troubled_trash} in the trash; if they are gone for good, run `stonework trash purge` with their ids"
             ));
         }
         let names = self.registry.volume_names().iter();

@@ -5,6 +5,7 @@ use stonework_control::{Cause, RefusalKind};
 use stonework_map::{Ancestry, BLOCK_BYTES, Pin};
 
 use crate::clones::{check, clone, delete, open, with_image};
+use crate::trash::{TRASH_TIME, trash};
 use crate::world::*;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -69,6 +70,26 @@ fn a_volume_that_changes_between_its_many_clones_can_still_have_snapshots() {
         open(&mut world, B, &format!("c{index}"));
         check(&mut world, B, &format!("c{index}"), &[index]);
     }
+}
+
+#[test]
+fn clones_in_the_trash_are_never_copied_and_give_way_only_at_the_limit() {
+    let mut world = World::with_volume(6).with_trash(100 * TRASH_TIME);
+    let limit = Pin::MAX / 4 * 3;
+    for index in 0..limit + 5 {
+        let name = format!("c{index}");
+        world.write(A, "v", 0, BLOCK, index as u8).unwrap();
+        clone_volume(&mut world, "v", &name);
+        if index % 2 == 0 {
+            world.snap(&format!("{name}@own"));
+        }
+        delete(&mut world, &name);
+    }
+    assert!(!snap_patiently(&mut world, "v@nightly"));
+    let kept = Vec::from_iter((5..limit + 5).map(|it| format!("c{it}")));
+    assert_eq!(trash(&mut world), kept);
+    let mut trashed = (world.manager.records()).filter(|it| it.trashed_at_seconds.is_some());
+    assert!(trashed.all(|it| it.view.inherits && !it.is_flattening()));
 }
 
 #[test]

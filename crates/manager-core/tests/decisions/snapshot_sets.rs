@@ -1,7 +1,7 @@
 //! Snapshots of several volumes at one point in the order of their writes.
 
-use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, Request};
+use stonework_control::{RefusalKind, SnapshotState};
 use stonework_map::BLOCK_BYTES;
 use stonework_volume as volume;
 
@@ -145,4 +145,55 @@ fn a_host_that_restarts_amid_a_set_writes_nothing_until_all_are_pinned() {
 
     (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = false);
     world.wait_for(later).unwrap();
+}
+
+#[test]
+fn an_old_state_with_an_open_set_destroys_none_of_its_snapshots() {
+    for provenance in [Provenance::Backup, Provenance::Snapshot] {
+        for (kept, deleted) in [("v", "w@s"), ("w", "v@s")] {
+            let (mut world, _) = world_with_two();
+            world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+            world.manager.advance(world.now);
+            let copy = world.manager.copy();
+            world.restart_manager();
+            world.run(5 * SECOND);
+            ["v", "w"]
+                .iter()
+                .for_each(|it| _ = world.await_snapshots(it));
+            world.unsnap(deleted);
+
+            world.start_manager_on(copy, provenance);
+            world.run(30 * SECOND);
+            world.resume(false).unwrap();
+            world.run(30 * SECOND);
+            assert!(
+                world.snapshots(kept) == [("s".into(), SnapshotState::Ready)],
+                "a promise is broken: Lost: {kept}@s is gone"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_set_is_called_off_though_a_restarted_manager_cannot_reach_one_of_its_logs() {
+    let (mut world, only_ws) = world_with_two();
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = true);
+    world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+    world.run(2 * SECOND);
+    world.restart_manager();
+    world.write(A, "v", 0, BLOCK, 2).unwrap();
+    world.restart_manager();
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = false);
+    world.run(30 * SECOND);
+    assert_eq!([world.snapshots("v"), world.snapshots("w")], [[], []]);
+}
+
+#[test]
+fn a_set_that_is_pending_does_not_pass_for_done() {
+    let (mut world, only_ws) = world_with_two();
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = true);
+    world.admin(set_of(&["v@s", "w@s"])).unwrap();
+    world.run(SECOND);
+    let repeated = world.admin(set_of(&["v@s", "w@s"]));
+    assert_eq!(repeated, Err(RefusalKind::Unconfirmed));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stonework_control::message::{AdminRequest, Reply, Request};
-use stonework_control::{Allowance, RefusalKind, TenancyRequest, TrashRequest};
+use stonework_control::{Allowance, BackupRequest, RefusalKind, TenancyRequest, TrashRequest};
 use stonework_map::{BLOCK_BYTES, VolumeId};
 
 use crate::clones::{check, clone, open, roll_back};
@@ -11,9 +11,9 @@ use crate::tenants::{allow, ask, world_with_tenant};
 use crate::world::*;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-const TRASH_TIME: Duration = Duration::from_secs(600);
+pub const TRASH_TIME: Duration = Duration::from_secs(600);
 
-fn deletion(name: &str) -> AdminRequest {
+pub fn deletion(name: &str) -> AdminRequest {
     let (name, force) = (name.into(), true);
     AdminRequest::DeleteVolume { name, force }
 }
@@ -23,7 +23,7 @@ fn restoration(id: VolumeId, name: &str) -> AdminRequest {
     TrashRequest::Restore { id, name }.into()
 }
 
-fn delete(world: &mut World, name: &str) -> VolumeId {
+pub fn delete(world: &mut World, name: &str) -> VolumeId {
     let id = world.view(name).id;
     world.admin(deletion(name)).unwrap();
     world.run_until(|it| it.admin(AdminRequest::CheckDeletion(id)).is_ok());
@@ -48,7 +48,7 @@ fn names(listed: Result<Reply, RefusalKind>) -> Vec<String> {
     views.into_iter().map(|it| it.name).collect()
 }
 
-fn trash(world: &mut World) -> Vec<String> {
+pub fn trash(world: &mut World) -> Vec<String> {
     names(world.admin(listing()))
 }
 
@@ -258,4 +258,14 @@ fn a_rollback_that_a_deletion_has_overtaken_is_made_in_the_trash() {
     restore(&mut world, id, "v");
     open(&mut world, B, "v");
     check(&mut world, B, "v", &[1]);
+}
+
+#[test]
+fn a_volume_keeps_the_notes_of_its_back_ups_in_the_trash() {
+    let mut world = World::with_volume(6).with_trash(TRASH_TIME);
+    (world.admin(BackupRequest::Ask { volume: "v".into() }.into())).unwrap();
+    let id = delete(&mut world, "v");
+    restore(&mut world, id, "v");
+    let shown = world.admin(BackupRequest::Show { volume: "v".into() }.into());
+    assert!(matches!(shown, Ok(Reply::Backups(views)) if views[0].requested));
 }

@@ -1,6 +1,7 @@
 //! What a script or a person learns from a command: its exit status, its JSON, its waits and its questions.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use serde_json::Value;
@@ -266,6 +267,38 @@ fn on_a_terminal_a_volume_with_data_is_deleted_only_after_a_question() {
     }
     assert_eq!(on_terminal("empty", ""), (false, true));
     assert_eq!(on_terminal("used --force --yes", ""), (false, true));
+}
+
+#[test]
+fn a_question_is_about_one_volume_and_one_snapshot() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let run = |all: &str| (all.split("; ")).for_each(|it| drop(cluster.command(it).succeeds()));
+    run("volume create a --size 1M; volume create b --size 1M; snap create a@s; snap create b@s");
+    let swap = "volume rename a c; volume rename b a; volume rename c b";
+    for verb in ["rollback", "rm"] {
+        for meanwhile in [swap, "snap rm a@s; snap create a@s"] {
+            let mut terminal = tool("script")
+                .args([
+                    "-qefc",
+                    &format!("{} snap {verb} a@s", binary()),
+                    "/dev/null",
+                ])
+                .env("STONEWORK_CONFIG", cluster.admin_config())
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap();
+            let mut screen = BufReader::new(terminal.stdout.take().unwrap());
+            screen.skip_until(b']').unwrap();
+            run(meanwhile);
+            writeln!(terminal.stdin.as_ref().unwrap(), "y").unwrap();
+
+            let said = std::io::read_to_string(screen).unwrap();
+            assert!(!terminal.wait().unwrap().success(), "{said}");
+            assert!(said.contains("has been named"), "{said}");
+        }
+    }
+    run("snap rollback a@s; snap rm a@s; snap rm b@s");
 }
 
 #[test]

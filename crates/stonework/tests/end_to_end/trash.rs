@@ -62,7 +62,12 @@ fn the_command_tells_namesakes_apart_and_the_trash_empties_in_time() {
     cluster
         .command("trash purge other=1")
         .fails_with("was named vol0");
-    run("volume delete vol0 --purge");
+    let newest = cluster.command("trash list --json").json()[3]["id"].clone();
+    for words in ["volume delete vol0 --purge", "trash purge vol0"] {
+        (cluster.command(words)).fails_with(&format!("vol0={newest}"));
+    }
+    assert_eq!(trashed(), 4);
+    run(&format!("volume delete vol0={newest} --purge"));
     run("trash restore vol0=1 --as back");
     run("volume attach back");
     region.check(&mut cluster.open_volume("back"));
