@@ -17,7 +17,8 @@ use stonework_control::message::{AdminRequest, Reply, Request, Response, Stamp};
 use stonework_control::{
     Allowance, BackupRequest, BackupView, BearerRequest, Cause, NodeView, Placement, Refusal,
     RefusalKind, Role, Scope, Selection, Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest,
-    TrashRequest, VolumeView, is_backup_snapshot_name, tenant_of,
+    TrashRequest, VolumeView, is_backup_snapshot_name, is_temporary_snapshot_name,
+    is_unfinished_import, tenant_of,
 };
 use stonework_map::{Limits, VolumeId};
 use stonework_mutant::mutant;
@@ -261,6 +262,25 @@ fn permit_host(
     }
 }
 
+/// Refuses a snapshot that a back-up, an export or an import takes for itself. A back-up's counts against no quota,
+/// and its loss makes the next one full.
+fn check_chosen(snapshot: &str) -> Result<(), Refusal> {
+    let kinds = [
+        is_backup_snapshot_name,
+        is_temporary_snapshot_name,
+        is_unfinished_import,
+    ];
+    if kinds.iter().any(|is| is(snapshot)) {
+        let message = format!("a snapshot with a name like {snapshot} is Stonework's own");
+        return Err(forbidden(message).hint("take a snapshot with another name, and use that"));
+    }
+    Ok(())
+}
+
+fn snapshot_of(subject: &str) -> &str {
+    subject.split_once('@').map_or("", |it| it.1)
+}
+
 struct TenantRights<'a> {
     registry: &'a Registry,
     tenant: &'a str,
@@ -293,13 +313,16 @@ impl TenantRights<'_> {
                 at_every_gateway: _,
             }
             | ListSnapshots { volume: name } => self.check_own(name),
-            RollBack {
-                volume,
-                snapshot: _,
-            } => self.check_own(volume),
-            DeleteSnapshot { name, force: _ } => self.check_own(&name.volume),
+            RollBack { volume, snapshot } => self.check_own(volume).and(check_chosen(snapshot)),
+            DeleteSnapshot { name, force: _ } => {
+                (self.check_own(&name.volume)).and(check_chosen(&name.snapshot))
+            }
             Detach { volume, node } => {
                 self.check_own(volume)?;
+                // It may end what an earlier release has let it attach.
+                if node.as_ref().is_none_or(|it| self.check_host(it).is_err()) {
+                    check_chosen(snapshot_of(volume))?;
+                }
                 // An admin may have attached the volume to a host that the tenant could not choose.
                 let is_attached = |node| attachments::find(registry, node, volume).is_ok();
                 match node {
@@ -320,6 +343,7 @@ impl TenantRights<'_> {
                 force: _,
             } => {
                 self.check_own(volume).and(self.check_host(node))?;
+                check_chosen(snapshot_of(volume))?;
                 self.check_attachments(volume, node)
             }
             ShowNode { name } => self.check_host(name),
@@ -331,7 +355,7 @@ impl TenantRights<'_> {
                 name,
                 placement,
             } => {
-                let is_own = self.check_own(volume);
+                let is_own = self.check_own(volume).and(check_chosen(snapshot));
                 let (volume, snapshot) = (volume.clone(), snapshot.clone());
                 let source = registry.find_snapshot(&SnapshotName { volume, snapshot });
                 let is_public =
@@ -476,12 +500,7 @@ impl TenantRights<'_> {
         let mut added_bytes = 0u64;
         for name in names {
             let volume = self.find_own(&name.volume)?;
-            // Those count against no quota.
-            if is_backup_snapshot_name(&name.snapshot) {
-                return Err(forbidden(
-                    "only a back-up may take a snapshot of such a name",
-                ));
-            }
+            check_chosen(&name.snapshot)?;
             if (self
                 .registry
                 .snapshot_named(volume.record.id, &name.snapshot))

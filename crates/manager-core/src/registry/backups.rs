@@ -1,13 +1,16 @@
 //! What the manager has been told of each volume's back-ups. The bucket is the authority, and a manager that
-//! has lost these notes only causes one more back-up.
+//! has lost these notes is told again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_control::{BackupNews, LastBackup};
+use stonework_control::{BackupNews, LastBackup, is_backup_snapshot_name};
 use stonework_map::{PinId, VolumeId};
 
 use super::Registry;
 
 const MAX_FAILURE_CHARS: usize = 400;
+
+/// A clock that is set right by so little, or a new leader's, makes no volume overdue.
+const MAX_STEP_BACK_SECONDS: u64 = 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BackupNotes {
@@ -20,11 +23,15 @@ pub(crate) struct BackupNotes {
 }
 
 impl BackupNotes {
-    /// A back-up may take as long as the time between two.
+    /// A back-up may take as long as the time between two. A time in the future is from a wrong clock, and must
+    /// not keep a volume from being overdue.
     pub(crate) fn is_overdue(&self, now_seconds: u64) -> bool {
         self.schedule.is_some_and(|(every_seconds, since)| {
-            let since = since.max(self.last.map_or(0, |it| it.taken_at_seconds));
-            now_seconds.saturating_sub(since) > every_seconds.saturating_mul(2)
+            let times = [since, self.last.map_or(0, |it| it.taken_at_seconds)].into_iter();
+            let latest = times
+                .filter(|it| *it <= now_seconds + MAX_STEP_BACK_SECONDS)
+                .max();
+            now_seconds.saturating_sub(latest.unwrap_or(0)) > every_seconds.saturating_mul(2)
         })
     }
 }
@@ -49,6 +56,30 @@ impl Registry {
         });
     }
 
+    /// A back-up's snapshot from before a flattening would keep all that the clone had inherited, which may be
+    /// plain, until the next back-up. Nobody has chosen that, so the next back-up is full instead.
+    pub(super) fn delete_inheriting_backup_snapshots(&mut self, volume: VolumeId) {
+        let entry = &self.volumes[&volume];
+        if entry.record.view.inherits
+            || entry.is_deleted
+            || entry.needs_relearning
+            || !self.is_current()
+        {
+            return;
+        }
+        let inheriting = (entry.record.snapshots())
+            .filter(|it| it.view.inherits && is_backup_snapshot_name(&it.name))
+            .filter(|it| !entry.deleted_snapshots.contains(&it.id));
+        for id in Vec::from_iter(inheriting.map(|it| it.id)) {
+            let snapshot = self.subject_name(volume, Some(id));
+            tracing::info!(
+                snapshot,
+                "deleting a back-up's snapshot, since its volume has been flattened"
+            );
+            self.want_snapshot_deleted(volume, id);
+        }
+    }
+
     fn edit_backup_notes(&mut self, volume: VolumeId, edit: impl FnOnce(&mut BackupNotes)) {
         if self.volumes.get(&volume).is_some_and(|it| !it.is_deleted) {
             let mut notes = self.backups.get(&volume).cloned().unwrap_or_default();
@@ -61,6 +92,22 @@ impl Registry {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clock_that_was_ahead_once_keeps_no_volume_from_being_overdue() {
+        let notes = |since, taken_at_seconds| BackupNotes {
+            schedule: Some((100, since)),
+            last: Some(LastBackup {
+                number: 1,
+                taken_at_seconds,
+            }),
+            ..BackupNotes::default()
+        };
+        assert!(!notes(0, 1000).is_overdue(990) && !notes(9000, 1000).is_overdue(1200));
+        for (since, taken) in [(1000, 9000), (9000, 1000), (9000, 9000)] {
+            assert!(notes(since, taken).is_overdue(1201));
+        }
+    }
 
     #[test]
     fn the_stored_bytes_are_pinned() {

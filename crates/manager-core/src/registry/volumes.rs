@@ -322,8 +322,10 @@ impl Registry {
             entry.fenced_at = volume.revision;
         }
         entry.proposed_space.clear();
+        let id = volume.id;
         entry.record = Stored(self.sign(volume));
         self.put_volume(entry);
+        self.delete_inheriting_backup_snapshots(id);
     }
 
     pub(crate) fn rename_volume(&mut self, id: VolumeId, name: String) {

@@ -327,6 +327,22 @@ fn a_holder_commits_over_a_hidden_leaf_of_the_clone_that_it_has_flattened() {
 }
 
 #[test]
+fn a_back_ups_snapshot_keeps_nothing_of_a_flattened_clones_parent() {
+    let mut world = with_image(World::new(6), 4);
+    clone(&mut world, "image@1", "clone").unwrap();
+    open(&mut world, A, "clone");
+    world.snap("clone@for-backup-0123456789abcdef");
+
+    let image = world.view("image").id;
+    delete(&mut world, "image");
+    flatten(&mut world, "clone", false).unwrap();
+    world.run_until(|it| {
+        (it.manager.volumes()).any(|it| it.volume.id == image && it.volume.is_deleted)
+    });
+    check(&mut world, A, "clone", &[1; 1024]);
+}
+
+#[test]
 fn a_flattening_spreads_an_image_over_all_the_groups_of_its_clone() {
     let mut world = with_image(World::new(6), 48);
     (6..24).for_each(|index| world.add_server(&format!("rack-{index}")));

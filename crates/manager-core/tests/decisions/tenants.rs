@@ -213,6 +213,54 @@ fn detach(volume: &str, node: &str) -> AdminRequest {
 }
 
 #[test]
+fn a_tenant_can_do_nothing_with_a_back_ups_snapshot() {
+    let (mut world, secret) = world_with_tenant();
+    let host = world.view("v").attachments[0].node.clone();
+    let allowance = Allowance {
+        hosts: vec![host.clone()],
+        ..Allowance::new(64 * MIB)
+    };
+    allow(&mut world, allowance);
+
+    for (snapshot, outcome) in [
+        ("for-backup-0123456789abcdef", Err(RefusalKind::Forbidden)),
+        ("own", Ok(())),
+    ] {
+        let (volume, name) = (String::from("t:v"), format!("t:v@{snapshot}"));
+        world.snap(&name);
+        let requests = [
+            attach_reader(&name, &host),
+            AdminRequest::Detach {
+                volume: name.clone(),
+                node: None,
+            },
+            AdminRequest::CloneVolume {
+                volume: volume.clone(),
+                snapshot: snapshot.into(),
+                name: "t:clone".into(),
+                placement: Default::default(),
+            },
+            AdminRequest::RollBack {
+                volume,
+                snapshot: snapshot.into(),
+            },
+            AdminRequest::DeleteSnapshot {
+                name: name.parse().unwrap(),
+                force: true,
+            },
+        ];
+        for request in requests {
+            assert_eq!(
+                ask(&mut world, &secret, request.clone()).map(drop),
+                outcome,
+                "{request:?}"
+            );
+            world.run(5 * SECOND);
+        }
+    }
+}
+
+#[test]
 fn a_tenant_cannot_fill_a_host_with_the_snapshots_of_one_volume() {
     let (mut world, secret) = world_with_tenant();
     let host = world.view("v").attachments[0].node.clone();
