@@ -1,19 +1,28 @@
-//! Sealed objects in an object store.
+//! Sealed objects in an S3 bucket.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::client::{HttpClient, HttpService};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt};
+use object_store::{BackoffConfig, ObjectStoreExt, RetryConfig};
 
-use crate::secret::SEAL_BYTES;
+use crate::transport::{Guard, Network};
 use crate::{Error, Result, Secret};
 
-/// Time enough for a piece on a slow link that several share.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
+/// How long a copy that has begun waits for a bucket that has gone.
+const PATIENCE: Duration = Duration::from_secs(15 * 60);
+
+/// So many pages of 1,000 pieces are 500 TiB.
+const MAX_PAGES: usize = 1 << 16;
+
+/// The most names in one listing that are not ours.
+const MAX_STRAYS: usize = 100_000;
+
+pub(crate) const REQUESTS_IN_FLIGHT: usize = 16;
 
 /// How to reach a bucket.
 pub struct S3Settings {
@@ -36,22 +45,71 @@ pub struct S3Settings {
 /// A place for back-ups, and the secret that seals them.
 #[derive(Clone)]
 pub struct Bucket {
-    store: Arc<dyn ObjectStore>,
+    store: Arc<AmazonS3>,
+    patient_store: Arc<AmazonS3>,
+    pub(crate) name: String,
+    pub(crate) prefix: Path,
     pub(crate) secret: Secret,
+}
+
+/// An entry of a listing.
+pub(crate) struct Listed<'a> {
+    /// What follows the directory in its name.
+    pub(crate) name: &'a str,
+    pub(crate) size_bytes: u64,
+    /// Since 1970, by the bucket's clock.
+    pub(crate) stored_at_seconds: u64,
+}
+
+/// How far a listing goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Depth {
+    Directories,
+    AllObjects,
 }
 
 impl Bucket {
     /// Checks the settings, and sends nothing.
     pub fn on_s3(settings: &S3Settings, secret: Secret) -> Result<Self> {
-        // Plain HTTP shows nothing: objects are sealed, and requests are signed.
-        let options = ClientOptions::new()
-            .with_allow_http(true)
-            .with_timeout(REQUEST_TIMEOUT);
-        let options = (Certificate::from_pem_bundle(&settings.authorities)?.into_iter())
-            .fold(options, ClientOptions::with_root_certificate);
+        let patient = RetryConfig {
+            backoff: BackoffConfig::default(),
+            max_retries: usize::MAX,
+            retry_timeout: PATIENCE,
+        };
+        let network = Network::new(&settings.authorities)?;
+        Self::new(settings, secret, network, [RetryConfig::default(), patient])
+    }
 
+    /// A bucket of which `service` gives the replies. No request is repeated.
+    #[cfg(any(test, feature = "fuzzing"))]
+    pub(crate) fn served_by(service: impl HttpService, endpoint: &str, secret: Secret) -> Self {
+        let settings = S3Settings {
+            endpoint: Some(endpoint.into()),
+            region: "here".into(),
+            bucket: "bucket".into(),
+            prefix: "site".into(),
+            access_key_id: "id".into(),
+            secret_access_key: "key".into(),
+            authorities: Vec::new(),
+        };
+        let once = RetryConfig {
+            max_retries: 0,
+            ..RetryConfig::default()
+        };
+        Self::new(&settings, secret, service, [once.clone(), once]).expect("the settings are valid")
+    }
+
+    fn new(
+        settings: &S3Settings,
+        secret: Secret,
+        service: impl HttpService,
+        [hasty, patient]: [RetryConfig; 2],
+    ) -> Result<Self> {
         let mut builder = AmazonS3Builder::new()
-            .with_client_options(options)
+            .with_http_connector(Guard(HttpClient::new(service)))
+            .with_allow_http(true)
+            // The client panics on some replies to a deletion of many objects.
+            .with_disable_bulk_delete(true)
             .with_region(&settings.region)
             .with_bucket_name(&settings.bucket)
             .with_access_key_id(&settings.access_key_id)
@@ -59,51 +117,96 @@ impl Bucket {
         if let Some(endpoint) = &settings.endpoint {
             builder = builder.with_endpoint(endpoint);
         }
-        let prefix = Path::parse(&settings.prefix).map_err(object_store::Error::from)?;
-        let store = PrefixStore::new(builder.build()?, prefix);
-        Ok(Self::new(Arc::new(store), secret))
+        Ok(Self {
+            store: builder.clone().with_retry(hasty).build()?.into(),
+            patient_store: builder.with_retry(patient).build()?.into(),
+            name: settings.bucket.clone(),
+            prefix: Path::parse(&settings.prefix).map_err(object_store::Error::from)?,
+            secret,
+        })
     }
 
-    pub(crate) fn new(store: Arc<dyn ObjectStore>, secret: Secret) -> Self {
-        Self { store, secret }
+    /// The same bucket, whose requests are repeated for minutes and not for seconds.
+    pub(crate) fn patient(&self) -> Self {
+        Self {
+            store: self.patient_store.clone(),
+            ..self.clone()
+        }
     }
 
-    pub(crate) async fn put(self, name: String, data: Vec<u8>) -> Result<()> {
-        let object = self.secret.seal(&name, data);
-        self.store.put(&name.into(), object.into()).await?;
+    fn path(&self, name: &str) -> Path {
+        self.prefix
+            .parts()
+            .chain(Path::from(name).parts())
+            .collect()
+    }
+
+    pub(crate) async fn put(&self, name: &str, data: Vec<u8>) -> Result<()> {
+        let object = self.secret.seal(name, data);
+        self.store.put(&self.path(name), object.into()).await?;
         Ok(())
     }
 
-    /// Refuses an object whose data would be longer than `max_bytes`, before it is fetched.
-    pub(crate) async fn get(self, name: String, max_bytes: usize) -> Result<Vec<u8>> {
-        let found = match self.store.get(&name.as_str().into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(name)),
-            found => found?,
-        };
-        if found.meta.size > (max_bytes + SEAL_BYTES) as u64 {
-            return Err(Error::Damaged(name));
-        }
-        let object = found.bytes().await?.into();
-        self.secret.open(&name, object).ok_or(Error::Damaged(name))
+    pub(crate) async fn get(&self, name: &str) -> Result<Vec<u8>> {
+        let object = self.get_sealed(name).await?;
+        (self.secret.open(name, object)).ok_or_else(|| Error::Damaged(name.into()))
     }
 
-    /// The last parts of the names of all that lies directly in a directory.
-    pub(crate) async fn children(&self, directory: &str) -> Result<Vec<String>> {
-        let directory = directory.into();
-        let listed = self.store.list_with_delimiter(Some(&directory)).await?;
-        let objects = listed.objects.into_iter().map(|it| it.location);
-        let all = objects.chain(listed.common_prefixes);
-        Ok(all.filter_map(|it| it.filename().map(Into::into)).collect())
+    /// The object as the bucket gives it, unchecked.
+    pub(crate) async fn get_sealed(&self, name: &str) -> Result<Vec<u8>> {
+        match self.store.get(&self.path(name)).await {
+            Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(name.into())),
+            found => Ok(found?.bytes().await?.into()),
+        }
+    }
+
+    /// Shows `visit` each entry under a directory, one page at a time. It returns whether the entry is of use,
+    /// and must keep only a bounded number.
+    pub(crate) async fn list(
+        &self,
+        directory: &str,
+        depth: Depth,
+        mut visit: impl FnMut(Listed) -> bool,
+    ) -> Result<()> {
+        let prefix = format!("{}/", self.path(directory));
+        let (mut page_token, mut strays) = (None, 0);
+        for _ in 0..MAX_PAGES {
+            let options = PaginatedListOptions {
+                delimiter: (depth == Depth::Directories).then(|| "/".into()),
+                page_token,
+                ..PaginatedListOptions::default()
+            };
+            let page = self.store.list_paginated(Some(&prefix), options).await?;
+
+            let directories = page.result.common_prefixes.iter().map(|it| (it, 0, 0));
+            let objects = (page.result.objects.iter())
+                .map(|it| (&it.location, it.size, it.last_modified.timestamp()));
+            for (path, size_bytes, stored_at) in directories.chain(objects) {
+                let listed = path.as_ref().strip_prefix(&prefix).map(|name| Listed {
+                    name,
+                    size_bytes,
+                    stored_at_seconds: stored_at.try_into().unwrap_or(0),
+                });
+                strays += usize::from(!listed.is_some_and(&mut visit));
+            }
+
+            page_token = page.page_token.filter(|it| !it.is_empty());
+            if strays > MAX_STRAYS {
+                break;
+            } else if page_token.is_none() {
+                return Ok(());
+            }
+        }
+        Err(Error::EndlessListing(directory.into()))
     }
 
     /// The objects need not exist.
     pub(crate) async fn delete(&self, names: impl IntoIterator<Item = String>) -> Result<()> {
-        let names = Vec::from_iter(names.into_iter().map(|it| Ok(Path::from(it))));
-        let deletions = self.store.delete_stream(stream::iter(names).boxed());
-        let deletions = deletions.map(|outcome| match outcome {
+        let delete = async |name: String| match self.store.delete(&self.path(&name)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
-            outcome => outcome.map(drop),
-        });
-        Ok(deletions.try_collect().await?)
+            outcome => outcome,
+        };
+        let deletions = stream::iter(names).map(delete);
+        Ok(deletions.buffered(REQUESTS_IN_FLIGHT).try_collect().await?)
     }
 }

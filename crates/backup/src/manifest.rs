@@ -23,7 +23,7 @@ impl fmt::Display for BackupId {
 impl FromStr for BackupId {
     type Err = ();
 
-    /// Takes only what `Display` writes, and only numbers that can be followed by many more.
+    /// Takes only what `Display` writes, up to `MAX_NUMBER`.
     fn from_str(text: &str) -> Result<Self, ()> {
         let (number, nonce) = text.split_once('-').ok_or(())?;
         let id = Self {
@@ -32,6 +32,11 @@ impl FromStr for BackupId {
         };
         (id.to_string() == text).then_some(id).ok_or(())
     }
+}
+
+impl BackupId {
+    /// The highest number that an object's name can have.
+    pub(crate) const MAX_NUMBER: u64 = u32::MAX as u64;
 }
 
 /// The disk that a back-up is of.
@@ -54,9 +59,9 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Whether both are of one volume, and not only of one name.
-    pub fn is_same_volume(&self, other: &Self) -> bool {
-        (self.cluster, self.id) == (other.cluster, other.id)
+    /// Tells apart the volumes that have had one name.
+    pub fn volume(&self) -> ([u8; 32], u64) {
+        (self.cluster, self.id)
     }
 }
 
@@ -71,4 +76,10 @@ pub struct Manifest {
     pub disk: Disk,
     /// The length of its own stream.
     pub stream_bytes: u64,
+}
+
+impl Manifest {
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("a vector takes any write")
+    }
 }

@@ -6,8 +6,9 @@ use std::io::{self, Cursor, Read};
 
 use tokio::task::JoinHandle;
 
+use crate::names::{self, Part};
 use crate::secret::SEAL_BYTES;
-use crate::{BackupId, Manifest, Repository, Result, Series};
+use crate::{BackupId, Bucket, Error, Manifest, Repository, Result, Series};
 
 /// The length of each piece but the last. It is part of the stored format.
 pub(crate) const PIECE_BYTES: usize = 8 << 20;
@@ -15,9 +16,8 @@ pub(crate) const PIECE_BYTES: usize = 8 << 20;
 /// A bucket takes only some tens of megabytes a second on each connection.
 const PIECES_IN_FLIGHT: usize = 16;
 
-pub(crate) fn directory(series: &str, id: BackupId) -> String {
-    format!("pieces/{series}/{id}")
-}
+/// One wrong reply must not end a restore that has taken hours.
+const READS_OF_A_PIECE: usize = 3;
 
 /// How many pieces a stream has.
 pub(crate) fn count(stream_bytes: u64) -> u64 {
@@ -33,7 +33,7 @@ struct InFlight<T> {
 impl<T: Send + 'static> InFlight<T> {
     fn new(repository: &Repository) -> Self {
         Self {
-            repository: repository.clone(),
+            repository: repository.patient(),
             requests: VecDeque::new(),
         }
     }
@@ -72,12 +72,9 @@ pub struct Upload {
 }
 
 impl Upload {
-    pub(crate) fn new(repository: &Repository, series: Series) -> Self {
+    pub(crate) fn new(repository: &Repository, series: Series, id: BackupId) -> Self {
         Self {
-            id: BackupId {
-                number: series.highest_number() + 1,
-                nonce: rand::random(),
-            },
+            id,
             series,
             sent_bytes: 0,
             piece: Vec::new(),
@@ -109,11 +106,11 @@ impl Upload {
             "the stream has ended"
         );
         let index = self.sent_bytes / PIECE_BYTES as u64;
-        let name = format!("{}/{index}", directory(&self.series.key, self.id));
+        let name = names::part(&self.series.key, self.id, Part::Piece(index));
         let piece = std::mem::take(&mut self.piece);
         self.sent_bytes += piece.len() as u64;
         let bucket = self.puts.repository.bucket.clone();
-        self.puts.start(bucket.put(name, piece));
+        (self.puts).start(async move { bucket.put(&name, piece).await });
         Ok(())
     }
 
@@ -130,7 +127,8 @@ impl Upload {
 /// A back-up's stream. It gives no byte that has not been checked, and fails rather than end early. It
 /// fetches nothing before it is first read, and is of no use after an error.
 pub struct Download {
-    directory: String,
+    series: String,
+    id: BackupId,
     unasked: std::ops::Range<u64>,
     piece: Cursor<Vec<u8>>,
     gets: InFlight<Vec<u8>>,
@@ -139,7 +137,8 @@ pub struct Download {
 impl Download {
     pub(crate) fn new(repository: &Repository, series: &str, backup: &Manifest) -> Self {
         Self {
-            directory: directory(series, backup.id),
+            series: series.into(),
+            id: backup.id,
             unasked: 0..count(backup.stream_bytes),
             piece: Cursor::default(),
             gets: InFlight::new(repository),
@@ -150,12 +149,22 @@ impl Download {
         while !self.gets.is_full()
             && let Some(index) = self.unasked.next()
         {
-            let name = format!("{}/{index}", self.directory);
+            let name = names::part(&self.series, self.id, Part::Piece(index));
             let bucket = self.gets.repository.bucket.clone();
-            self.gets.start(bucket.get(name, PIECE_BYTES));
+            self.gets.start(get_piece(bucket, name));
         }
         self.gets.finish_oldest()
     }
+}
+
+async fn get_piece(bucket: Bucket, name: String) -> Result<Vec<u8>> {
+    for _ in 1..READS_OF_A_PIECE {
+        match bucket.get(&name).await {
+            Err(Error::Missing(_) | Error::Damaged(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    bucket.get(&name).await
 }
 
 impl Read for Download {

@@ -1,6 +1,6 @@
-//! Fuzzes what a bucket can choose: the names in its listings, and the bytes of its objects.
+//! Fuzzes what a bucket can choose: the names in its listings, the bytes of its objects, and whole replies.
 
-use stonework_backup::{BackupId, Secret};
+use stonework_backup::{BackupId, Secret, fuzzing};
 
 const NAME: &str = "manifests/a/1-0";
 
@@ -9,6 +9,7 @@ fn secret() -> Secret {
 }
 
 pub(crate) fn run(input: &[u8]) {
+    fuzzing::run(input);
     let text = String::from_utf8_lossy(input);
     if let Ok(id) = text.parse::<BackupId>() {
         assert_eq!(id.to_string(), text);
@@ -23,5 +24,9 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         number: 12,
         nonce: 0xabc,
     };
-    vec![id.to_string().into(), secret().seal(NAME, b"sealed".into())]
+    vec![
+        id.to_string().into(),
+        secret().seal(NAME, b"sealed".into()),
+        fuzzing::seed(),
+    ]
 }

@@ -19,6 +19,14 @@ impl ManagerClient {
         })
     }
 
+    /// What the manager has heard of one volume's back-ups.
+    pub fn show_backups(&mut self, volume: &str) -> Result<BackupView, Error> {
+        let volume = volume.into();
+        let views: Result<Vec<_>, Error> =
+            reply!(self.admin(BackupRequest::Show { volume }.into()), Backups);
+        views?.pop().ok_or(Error::Message(BadMessage::Malformed))
+    }
+
     /// It does nothing if the volume has been deleted.
     pub fn note_backup(&mut self, volume: VolumeId, news: BackupNews) -> Result<(), Error> {
         self.admin(BackupRequest::Note { volume, news }.into())

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use serde::Serialize;
-use stonework_backup::{Manifest, Repository, Series};
+use stonework_backup::{Disk, Manifest, Repository, Series};
 use stonework_control::{BackupView, Size};
 
 use crate::admin::Admin;
@@ -16,13 +16,15 @@ pub struct Listed<'a> {
     pub volume: &'a str,
     /// Tells apart the volumes that have had the name.
     volume_id: u64,
+    /// The start of its manager's key. Two clusters may give one id.
+    cluster: String,
     pub number: u64,
     taken_at_seconds: u64,
     size_bytes: u64,
     full: bool,
     /// What it adds to the bucket.
     pub stored_bytes: u64,
-    /// Whether the bucket has the manifests of all that it builds on.
+    /// Whether the bucket has all its pieces, and all that it builds on.
     has_chain: bool,
 }
 
@@ -31,6 +33,7 @@ impl<'a> Listed<'a> {
         Self {
             volume: &backup.disk.name,
             volume_id: backup.disk.id,
+            cluster: cluster(&backup.disk),
             number: backup.id.number,
             taken_at_seconds: backup.disk.taken_at_seconds,
             size_bytes: backup.disk.size_bytes,
@@ -42,9 +45,9 @@ impl<'a> Listed<'a> {
 
     pub fn kind(&self) -> &'static str {
         match (self.full, self.has_chain) {
-            (true, _) => "full",
+            (true, true) => "full",
             (false, true) => "incremental",
-            (false, false) => "broken",
+            (_, false) => "broken",
         }
     }
 
@@ -53,7 +56,14 @@ impl<'a> Listed<'a> {
     }
 }
 
-fn time(seconds: u64) -> String {
+pub fn cluster(disk: &Disk) -> String {
+    disk.cluster[..4]
+        .iter()
+        .map(|it| format!("{it:02x}"))
+        .collect()
+}
+
+pub fn time(seconds: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
 }
 
@@ -67,10 +77,10 @@ pub fn series(repository: &Repository, volume: Option<String>) -> Result<Vec<Ser
 
 /// Fails, after it has printed the rest, if any manifest is damaged.
 pub fn list(admin: &Admin, all: &[Series]) -> Result<()> {
-    let mut listed =
-        Vec::from_iter(all.iter().flat_map(|series| {
-            (series.backups()).map(|it| Listed::new(it, series.chain(it).is_ok()))
-        }));
+    let mut listed = Vec::from_iter(
+        all.iter()
+            .flat_map(|series| (series.backups()).map(|it| Listed::new(it, series.is_whole(it)))),
+    );
     listed.sort_by_key(|it| (it.volume, it.number));
     let row = |it: &Listed| {
         [
@@ -81,16 +91,22 @@ pub fn list(admin: &Admin, all: &[Series]) -> Result<()> {
             Size(it.size_bytes).to_string(),
             it.kind().into(),
             Size(it.stored_bytes).rounded(),
+            it.cluster.clone(),
         ]
     };
-    let headings = ["VOLUME", "ID", "NUMBER", "TAKEN", "SIZE", "KIND", "STORED"];
+    let headings = [
+        "VOLUME", "ID", "NUMBER", "TAKEN", "SIZE", "KIND", "STORED", "CLUSTER",
+    ];
     admin.print(&listed, |all| table(headings, all.iter().map(row)))?;
 
-    let damaged = all.iter().flat_map(Series::damaged).count();
-    ensure!(
-        damaged == 0,
-        "the bucket has damaged the manifests of further back-ups: {damaged}"
-    );
+    let damaged = Vec::from_iter(all.iter().flat_map(Series::damaged));
+    if let Some((_, first)) = damaged.first() {
+        bail!(
+            "the bucket has damaged the manifests of further back-ups: {}, of which the first is {first}\n\
+             hint: no pruning deletes those, so remove them from the bucket if they stay damaged",
+            damaged.len()
+        );
+    }
     Ok(())
 }
 

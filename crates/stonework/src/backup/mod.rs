@@ -1,12 +1,15 @@
 //! `stonework backup`: volumes' back-ups in an S3 bucket. The bucket's format is `stonework-backup`'s.
 
+mod choice;
 mod listing;
 mod restore;
 mod service;
 mod settings;
 mod take;
+mod turn;
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -15,12 +18,14 @@ use stonework_backup::{Error, Repository, Secret};
 use stonework_control::{Size, create_file};
 use stonework_map::Code;
 
+use self::choice::{Choice, Subject};
 use self::listing::Listed;
 use self::service::Service;
 pub use self::settings::Settings;
 use self::take::Backup;
+use self::turn::Turn;
 use crate::admin::Admin;
-use crate::image::with_monitor;
+use crate::image::{identity, with_monitor};
 use crate::output::say;
 use crate::prompt::Prompt;
 
@@ -85,23 +90,14 @@ enum Command {
     /// Delete all back-ups under a volume's name, for good. This needs no cluster
     #[command(visible_alias = "rm")]
     Delete {
-        /// The name
+        /// The name, or NAME=ID for only one of the volumes that have had it
         volume: String,
-        /// Only those of the volumes that had the name before the newest back-up's
+        /// Only those of other volumes than the newest back-up's, or than NAME=ID
         #[arg(long)]
         former: bool,
         #[command(flatten)]
         prompt: Prompt,
     },
-}
-
-#[derive(Args)]
-struct Choice {
-    /// The name that the volume had
-    volume: String,
-    /// The back-up's number [default: the newest]
-    #[arg(long)]
-    number: Option<u64>,
 }
 
 impl Arguments {
@@ -141,7 +137,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             volume,
             former,
             prompt,
-        } => delete(admin, &settings()?.open()?, &volume, former, &prompt),
+        } => delete(admin, &settings()?.open()?, volume, former, &prompt),
     }
 }
 
@@ -172,12 +168,20 @@ fn create(admin: &Admin, settings: &Settings, mut name: String, is_full: bool) -
     let mut manager = admin.connect()?;
     crate::subject::keep_to(&mut manager, &mut name)?;
     stonework_control::name::check_volume(&name)?;
+    let (volume, scheduled) = (
+        manager.show_volume(&name)?,
+        manager.show_backups(&name)?.every_seconds,
+    );
     let backup = Backup {
-        volume: &manager.show_volume(&name)?,
+        volume: &volume,
         config: &admin.load()?,
         repository: &settings.open()?,
         is_full,
         retention: settings.retention_of(&name),
+        turn: Turn::new(),
+        // A file with another schedule than the service's is for another bucket.
+        is_noted: scheduled.is_none()
+            || scheduled == settings.rule_for(&name).and_then(|it| it.every),
     };
 
     let manifest = with_monitor(Some(backup.volume.clone()), |mut it| backup.run(&mut it))?;
@@ -191,9 +195,10 @@ fn create(admin: &Admin, settings: &Settings, mut name: String, is_full: bool) -
     })
 }
 
-fn verify(admin: &Admin, repository: &Repository, Choice { volume, number }: Choice) -> Result<()> {
-    let series = repository.series(&volume)?;
-    let backup = restore::find(&series, &volume, number)?;
+fn verify(admin: &Admin, repository: &Repository, choice: Choice) -> Result<()> {
+    let subject = choice.subject()?;
+    let (volume, series) = (&subject.name, repository.series(&subject.name)?);
+    let backup = subject.find(&series)?;
     let read = Size(restore::verify(repository, &series, backup)?).rounded();
     admin.print(&Listed::new(backup, true), |it| {
         say!(
@@ -207,13 +212,25 @@ fn verify(admin: &Admin, repository: &Repository, Choice { volume, number }: Cho
 fn restore(
     admin: &Admin,
     repository: &Repository,
-    Choice { volume, number }: Choice,
+    choice: Choice,
     new_name: Option<String>,
     code: Option<Code>,
 ) -> Result<()> {
-    let series = repository.series(&volume)?;
-    let backup = restore::find(&series, &volume, number)?;
-    let (config, name) = (admin.load()?, new_name.unwrap_or(volume));
+    let (subject, config) = (choice.subject()?, admin.load()?);
+    // These come first, so that the bucket must have what they tell of.
+    let mut manager = admin.connect()?;
+    let notes = manager.list_backups(false)?;
+    let series = repository.series(&subject.name)?;
+    let backup = subject.find(&series)?;
+    for notes in notes.iter().filter(|it| it.volume == subject.name) {
+        // A later back-up to this bucket would have deleted this one's snapshot, so the notes are of another.
+        let snapshots = manager.list_snapshots(&notes.volume)?;
+        let is_kept = |it| identity(&config.manager.key, it) == backup.disk.snapshot;
+        if !snapshots.iter().any(is_kept) {
+            subject.check_is_newest(backup, notes, config.manager.key.0)?;
+        }
+    }
+    let name = new_name.unwrap_or(subject.name);
     let import = restore::import_of(repository, (&series, backup), name.clone(), code)?;
 
     with_monitor(None, |monitor| import.run(&config, monitor))?;
@@ -231,7 +248,8 @@ fn prune(admin: &Admin, settings: &Settings, volume: Option<String>) -> Result<(
     let (repository, mut count) = (settings.open()?, 0);
     for series in listing::series(&repository, volume)? {
         if let Some(backup) = series.backups().next() {
-            count += repository.prune(&series, settings.retention_of(&backup.disk.name))?;
+            let retention = settings.retention_of(&backup.disk.name);
+            count += repository.prune(&series, retention, now_seconds())?;
         }
     }
     admin.print(&json!({ "deleted": count }), |_| {
@@ -242,24 +260,38 @@ fn prune(admin: &Admin, settings: &Settings, volume: Option<String>) -> Result<(
 fn delete(
     admin: &Admin,
     repository: &Repository,
-    volume: &str,
+    volume: String,
     only_former: bool,
     prompt: &Prompt,
 ) -> Result<()> {
-    let series = repository.series(volume)?;
-    let count = match only_former {
-        true => series.of_former_volumes().len(),
-        false => series.backups().count(),
+    let subject = Subject::parse(volume)?;
+    let series = repository.series(&subject.name)?;
+    let meant = match subject.id {
+        Some(_) => subject.newest_of_one_volume(&series)?,
+        None => series.backups().next_back(),
+    };
+    let meant = meant.map(|it| it.disk.volume());
+    let deletion = match (only_former, subject.id) {
+        (false, None) => series.everything(),
+        (false, Some(_)) => series.those(|it| Some(it.disk.volume()) == meant)?,
+        (true, _) => series.those(|it| meant.is_some_and(|meant| it.disk.volume() != meant))?,
+    };
+
+    let (count, name) = (deletion.backups().count(), &subject.name);
+    let volumes = match count {
+        0 => String::new(),
+        _ => format!(" ({})", choice::describe(deletion.backups())),
     };
     prompt.confirm(
         admin,
-        &format!("Destroy {count} back-ups of {volume} for good?"),
+        &format!("Destroy {count} back-ups of {name} for good{volumes}?"),
     )?;
-    match only_former {
-        true => repository.delete_former(&series)?,
-        false => repository.delete_all(&series)?,
-    }
+    repository.delete(deletion)?;
     admin.print(&json!({ "deleted": count }), |_| {
         say!("back-ups deleted: {count}")
     })
+}
+
+fn now_seconds() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs())
 }

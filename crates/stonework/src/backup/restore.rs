@@ -2,34 +2,14 @@
 
 use std::io::{BufReader, Read};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result};
 use stonework_backup::{Manifest, Repository, Series};
-use stonework_control::{Refusal, RefusalKind, Size};
+use stonework_control::Size;
 use stonework_map::Code;
 use stonework_rbd_diff::Reader;
 
 use crate::image::{NewVolume, OpenedImport};
 use crate::progress::Progress;
-
-/// The back-up with this number, or else the newest. A damaged one is never passed over in silence.
-pub fn find<'a>(series: &'a Series, name: &str, number: Option<u64>) -> Result<&'a Manifest> {
-    let number = number.unwrap_or(series.highest_number());
-    let hint = format!("`stonework backup list {name}` shows the others");
-    match series.backups().rfind(|it| it.id.number == number) {
-        Some(backup) => Ok(backup),
-        None if series.damaged().any(|it| it.number == number) => Err(anyhow!(
-            "the bucket has damaged the manifest of back-up {number} of {name}\nhint: {hint}"
-        )),
-        None if series.highest_number() == 0 => {
-            let message = format!("the bucket has no back-up of {name}");
-            bail!(Refusal::new(RefusalKind::NotFound, message).hint("see `stonework backup list`"))
-        }
-        None => {
-            let message = format!("the bucket has no back-up {number} of {name}");
-            bail!(Refusal::new(RefusalKind::NotFound, message).hint(hint))
-        }
-    }
-}
 
 /// An import that makes the volume `name` of a back-up.
 pub fn import_of(

@@ -1,20 +1,22 @@
 //! `stonework backup serve`: backs volumes up when their rules say so, and when the API has asked.
 //!
-//! It keeps nothing that matters. The manager knows when each volume was last backed up, and the bucket what
-//! to build on, so the service may be killed at any time.
+//! It keeps nothing that matters, and so may be killed at any time. The bucket says when each volume was last
+//! backed up, and what to build on. The manager's notes do not decide what is due: they may be lost, or be of
+//! another name, bucket or clock, and each needless back-up pushes an older one out.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use stonework_backup::Repository;
-use stonework_control::{BackupNews, ManagerClient, NodeConfig};
+use stonework_control::{BackupNews, ManagerClient, NodeConfig, Role, VolumeView};
 use stonework_map::VolumeId;
 
 use super::settings::Settings;
-use super::take::Backup;
+use super::take::{Backup, Outcome};
+use super::turn::Turn;
 use crate::image::{CopyMonitor, is_unfinished_name};
 use crate::output::describe;
 
@@ -24,12 +26,32 @@ const REQUESTS_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest time between two looks at all volumes, and before a failed back-up is tried again.
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
-/// A volume that needs a back-up. Those that have waited longest come first, and requests before all.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+/// How many back-ups may wait for the cluster without a place. Volumes whose last one has failed get half of that.
+const MAX_WAITING: usize = 128;
+
+/// A volume that may need a back-up. Requests come first, and then those that were tried longest ago.
+#[derive(Clone)]
 struct Due {
-    since_seconds: u64,
+    /// The time between its back-ups, unless this one has been asked for.
+    every_seconds: Option<u64>,
     id: VolumeId,
     name: String,
+    /// When its last back-up was taken, by the manager's notes.
+    noted_seconds: u64,
+}
+
+/// How a volume's last attempt has ended.
+struct Tried {
+    name: String,
+    began: Instant,
+    ended: Instant,
+    /// How old its newest back-up was when the attempt began, unless that has failed.
+    age_seconds: Option<u64>,
+}
+
+struct Job<'scope> {
+    turn: Turn,
+    thread: ScopedJoinHandle<'scope, Tried>,
 }
 
 pub struct Service<'a> {
@@ -53,25 +75,22 @@ impl Service<'_> {
         });
         let (mut next_look, mut next_poll) = (Instant::now(), Instant::now());
         let (mut scheduled, mut requested) = (Vec::new(), Vec::new());
-        let mut resting = BTreeMap::new();
+        let mut tried = BTreeMap::new();
         tracing::info!("serving back-ups");
 
         thread::scope(|scope| {
-            let mut running = BTreeMap::<VolumeId, thread::ScopedJoinHandle<bool>>::new();
+            let mut running = BTreeMap::<VolumeId, Job>::new();
             while !self.is_stopping.load(Relaxed) {
                 let now = Instant::now();
-                for (id, job) in running.extract_if(.., |_, it| it.is_finished()) {
+                for (id, job) in running.extract_if(.., |_, it| it.thread.is_finished()) {
                     // What was due while it ran is judged anew.
                     scheduled.retain(|it: &Due| it.id != id);
                     requested.retain(|it: &Due| it.id != id);
-                    if !job.join().expect("a panic ends the process") {
-                        resting.insert(id, now + pause.max(REQUESTS_INTERVAL));
-                    }
+                    tried.insert(id, job.thread.join().expect("a panic ends the process"));
                 }
-                resting.retain(|_, until| *until > now);
 
                 if now >= next_look {
-                    scheduled = or_nothing(self.scheduled(&mut admin));
+                    scheduled = or_nothing(self.scheduled(&mut admin, &mut tried));
                     next_look = Instant::now() + pause;
                 }
                 if now >= next_poll {
@@ -79,15 +98,32 @@ impl Service<'_> {
                     next_poll = Instant::now() + REQUESTS_INTERVAL;
                 }
 
-                for Due { id, name, .. } in requested.iter().chain(&scheduled) {
-                    if running.len() == self.settings.parallel.get() {
+                let parallel = self.settings.parallel.get();
+                let mut places = running.values().filter(|it| it.turn.review(now)).count();
+                for job in running.values() {
+                    places += usize::from(places < parallel && job.turn.grant());
+                }
+                for due in requested.iter().chain(&scheduled) {
+                    let waiting = running.len() - places;
+                    if places >= parallel || waiting >= MAX_WAITING {
                         break;
                     }
-                    if !running.contains_key(id) && !resting.contains_key(id) {
-                        let name = name.clone();
-                        running.insert(*id, scope.spawn(move || self.back_up(&name)));
+                    let failure = tried.get(&due.id).filter(|it| it.age_seconds.is_none());
+                    let must_wait = failure.is_some_and(|it| {
+                        now < it.ended + pause.max(REQUESTS_INTERVAL) || waiting >= MAX_WAITING / 2
+                    });
+                    if !must_wait && !running.contains_key(&due.id) {
+                        let (turn, own) = (Turn::new(), due.clone());
+                        let shared = turn.clone();
+                        let thread = scope.spawn(move || self.back_up(own, shared));
+                        running.insert(due.id, Job { turn, thread });
+                        places += 1;
                     }
                 }
+                thread::sleep(TICK);
+            }
+            while running.values().any(|it| !it.thread.is_finished()) {
+                running.values().for_each(|it| _ = it.turn.grant());
                 thread::sleep(TICK);
             }
         });
@@ -95,79 +131,132 @@ impl Service<'_> {
     }
 
     /// Tells the manager of each schedule that it lacks, so that it can say what is overdue while this is down.
-    fn scheduled(&self, admin: &mut ManagerClient) -> Result<Vec<Due>> {
+    fn scheduled(
+        &self,
+        admin: &mut ManagerClient,
+        tried: &mut BTreeMap<VolumeId, Tried>,
+    ) -> Result<Vec<Due>> {
         let noted = admin.list_backups(false)?.into_iter().map(|it| (it.id, it));
         let noted = BTreeMap::from_iter(noted);
-        let mut due = Vec::new();
+        let volumes = BTreeMap::from_iter(admin.list_volumes()?.into_iter().map(|it| (it.id, it)));
+        tried.retain(|id, it| volumes.get(id).is_some_and(|volume| volume.name == it.name));
 
-        for volume in admin.list_volumes()? {
-            let rule = self.settings.rule_for(&volume.name);
-            let every =
-                (rule.and_then(|it| it.every)).filter(|_| !is_unfinished_name(&volume.name));
+        let mut due = Vec::new();
+        for volume in volumes.into_values() {
+            let mut every = self.settings.rule_for(&volume.name).and_then(|it| it.every);
+            // What an import has left behind gets no back-up, and so is soon shown as overdue.
+            let is_unfinished = is_unfinished_name(&volume.name);
+            if is_unfinished && is_being_copied(admin, &volume)? {
+                every = None;
+            }
             let notes = noted.get(&volume.id);
             if notes.and_then(|it| it.every_seconds) != every {
                 admin.note_backup(volume.id, BackupNews::Scheduled(every))?;
             }
 
-            let last = notes.and_then(|it| it.last);
-            let since =
-                every.map(|every| last.map_or(0, |it| it.taken_at_seconds.saturating_add(every)));
-            if let Some(since_seconds) = since
-                && since_seconds <= UNIX_EPOCH.elapsed()?.as_secs()
-            {
+            if every.is_some() && !is_unfinished {
+                let last = notes.and_then(|it| it.last);
                 due.push(Due {
-                    since_seconds,
+                    every_seconds: every,
                     id: volume.id,
                     name: volume.name,
+                    noted_seconds: last.map_or(0, |it| it.taken_at_seconds),
                 });
             }
         }
-        due.sort();
+
+        // A bucket that fails is reported by the back-ups that are due.
+        let has_backups = (!due.is_empty())
+            .then(|| self.repository.names().ok())
+            .flatten();
+        let age_of = |it: &Tried| Some(it.age_seconds? + it.began.elapsed().as_secs());
+        due.retain(|it| {
+            let age = tried.get(&it.id).and_then(age_of);
+            age.is_none_or(|age| Some(age) >= it.every_seconds)
+                || it.noted_seconds == 0
+                || has_backups.as_ref().is_some_and(|has| !has(&it.name))
+        });
+        due.sort_by_key(|it| (tried.get(&it.id).map(|it| it.began), it.noted_seconds));
         Ok(due)
     }
 
-    /// Returns whether it has succeeded.
-    fn back_up(&self, name: &str) -> bool {
+    fn back_up(
+        &self,
+        Due {
+            every_seconds,
+            id,
+            name,
+            ..
+        }: Due,
+        turn: Turn,
+    ) -> Tried {
+        let began = Instant::now();
         let run = || {
-            let volume = self.config.client()?.show_volume(name)?;
+            let volume = self.config.client()?.show_volume(&name)?;
+            ensure!(volume.id == id, "another volume has taken the name");
             let backup = Backup {
                 config: self.config,
                 repository: self.repository,
                 volume: &volume,
                 is_full: false,
-                retention: self.settings.retention_of(name),
+                retention: self.settings.retention_of(&name),
+                turn,
+                is_noted: true,
             };
-            backup.run(&mut CopyMonitor {
+            let mut monitor = CopyMonitor {
                 progress: &mut drop,
                 interrupted: self.is_stopping,
                 meant: Some(volume.clone()),
-            })
+            };
+            match every_seconds {
+                Some(every_seconds) => backup.run_if_due(every_seconds, &mut monitor),
+                None => backup.run(&mut monitor).map(Outcome::Made),
+            }
         };
 
-        let outcome = run();
-        match &outcome {
-            Ok(it) => tracing::info!(
-                volume = name,
-                number = it.id.number,
-                full = it.parent.is_none(),
-                bytes = it.stream_bytes,
-                "made a back-up"
-            ),
-            Err(error) => tracing::warn!(
-                volume = name,
-                error = describe(error),
-                "a back-up has failed"
-            ),
+        let age_seconds = match run() {
+            Ok(Outcome::NotDue { age_seconds }) => Some(age_seconds),
+            Ok(Outcome::Made(it)) => {
+                tracing::info!(
+                    volume = name,
+                    number = it.id.number,
+                    full = it.parent.is_none(),
+                    bytes = it.stream_bytes,
+                    "made a back-up"
+                );
+                Some(0)
+            }
+            Err(error) => {
+                tracing::warn!(
+                    volume = name,
+                    error = describe(&error),
+                    "a back-up has failed"
+                );
+                None
+            }
+        };
+        Tried {
+            name,
+            began,
+            ended: Instant::now(),
+            age_seconds,
         }
-        outcome.is_ok()
     }
+}
+
+fn is_being_copied(admin: &mut ManagerClient, volume: &VolumeView) -> Result<bool> {
+    let is_attached = |name: &String| volume.attachments.iter().any(|it| it.node == *name);
+    Ok(!volume.attachments.is_empty()
+        && (admin.list_nodes()?.iter())
+            .any(|it| it.role == Role::Ephemeral && is_attached(&it.name)))
 }
 
 fn requested_of(admin: &mut ManagerClient) -> Result<Vec<Due>> {
     let requested = admin.list_backups(true)?.into_iter().map(|it| Due {
-        since_seconds: 0,
+        every_seconds: None,
         id: it.id,
         name: it.volume,
+        noted_seconds: 0,
     });
     Ok(requested.collect())
 }

@@ -4,7 +4,7 @@
 //! the next has been compared with it. If that snapshot is gone, the next back-up is full.
 
 use anyhow::{Context, Result, anyhow};
-use stonework_backup::{Disk, Manifest, Repository, Retention, Series};
+use stonework_backup::{Disk, Manifest, Repository, Retention, Series, Upload};
 use stonework_client::{Error, Volume};
 use stonework_control::{
     BACKUP_SNAPSHOT_PREFIX, BackupNews, LastBackup, ManagerClient, NodeConfig, SnapshotName,
@@ -13,6 +13,8 @@ use stonework_control::{
 use stonework_map::{Access, PinId};
 use stonework_rbd_diff::{Header, Origin};
 
+use super::now_seconds;
+use super::turn::Turn;
 use crate::image::{
     CopyMonitor, EphemeralAttachment, ProgressCounters, identity, write_difference,
 };
@@ -28,15 +30,52 @@ pub struct Backup<'a> {
     /// Whether to begin a new chain in any case.
     pub is_full: bool,
     pub retention: Retention,
+    pub turn: Turn,
+    /// Whether the manager is told. It has one note for each volume, which is about the schedule's bucket.
+    pub is_noted: bool,
+}
+
+pub enum Outcome {
+    Made(Manifest),
+    /// The bucket has one that is only so old.
+    NotDue {
+        age_seconds: u64,
+    },
 }
 
 impl Backup<'_> {
-    /// Tells the manager how it has ended.
     pub fn run(&self, monitor: &mut CopyMonitor) -> Result<Manifest> {
+        self.noting_failure(|admin, series| self.store_and_prune(admin, series, monitor))
+    }
+
+    pub fn run_if_due(&self, every_seconds: u64, monitor: &mut CopyMonitor) -> Result<Outcome> {
+        self.noting_failure(|admin, series| {
+            let newest = series.newest_with_age(self.volume_key(), now_seconds());
+            let Some((newest, age_seconds)) = newest.filter(|it| it.1 < every_seconds) else {
+                return Ok(Outcome::Made(self.store_and_prune(admin, series, monitor)?));
+            };
+
+            // The notes have been lost, or the run that has made this one has not ended well.
+            let notes = admin.show_backups(&self.volume.name)?;
+            if notes.last != Some(last(newest)) || notes.failure.is_some() {
+                self.prune()?;
+                admin.note_backup(self.volume.id, BackupNews::Done(PinId(0), last(newest)))?;
+            }
+            Ok(Outcome::NotDue { age_seconds })
+        })
+    }
+
+    fn noting_failure<T>(
+        &self,
+        work: impl FnOnce(&mut ManagerClient, Series) -> Result<T>,
+    ) -> Result<T> {
         let mut admin = self.config.client()?;
         admin.keep_to(self.volume);
-        let outcome = self.store_and_prune(&mut admin, monitor);
-        if let Err(error) = &outcome {
+        let series = (self.turn).at_bucket(|| Ok(self.repository.series(&self.volume.name)?));
+        let outcome = series.and_then(|series| work(&mut admin, series));
+        if let Err(error) = &outcome
+            && self.is_noted
+        {
             let why = output::describe(error).replace('\n', "; ");
             let _ = admin.note_backup(self.volume.id, BackupNews::Failed(why));
         }
@@ -46,47 +85,67 @@ impl Backup<'_> {
     fn store_and_prune(
         &self,
         admin: &mut ManagerClient,
+        series: Series,
         monitor: &mut CopyMonitor,
     ) -> Result<Manifest> {
         let name = &self.volume.name;
-        let series = self.repository.series(name)?;
-        let is_base = |it: &SnapshotView| {
-            (series.base()).is_some_and(|base| base.disk.snapshot == self.identity(it))
+        let known = Vec::from_iter(series.backups().map(|it| it.disk.snapshot));
+        let base = (series.base()).filter(|it| it.disk.volume() == self.volume_key());
+        let is_base =
+            |it: &SnapshotView| base.is_some_and(|base| base.disk.snapshot == self.identity(it));
+        let base = self
+            .own_snapshots(admin, &known)?
+            .into_iter()
+            .find(is_base)
+            .map(|it| it.id);
+        // A later back-up would have deleted that snapshot. Without it, only the manager can tell of one.
+        let taken = match base {
+            Some(_) => None,
+            None => admin.show_backups(name)?.last.map(|it| it.number),
         };
-        let base = self.own_snapshots(admin)?.into_iter().find(is_base);
         // Killed runs leave theirs behind.
-        self.delete_snapshots(admin, |it| Some(it.id) != base.as_ref().map(|it| it.id))?;
+        self.delete_snapshots(admin, &known, |it| Some(it.id) != base)?;
+        let upload = self.repository.begin(series, taken)?;
 
         let snapshot = SnapshotName {
             volume: name.clone(),
-            snapshot: format!("{}{:08x}", self.prefix(), rand::random::<u32>()),
+            snapshot: format!(
+                "{}{:08x}",
+                prefix(self.repository.tag()),
+                rand::random::<u32>()
+            ),
         };
         let snapshot = after_flattening(FLATTENING_SECONDS, || admin.create_snapshot(&snapshot))?;
-        let since = base.filter(|_| !self.is_full).map(|it| it.id);
+        let since = base.filter(|_| !self.is_full);
         let stored = (monitor.await_snapshot(admin, &snapshot))
-            .and_then(|()| self.store(series, &snapshot, since, monitor));
+            .and_then(|()| self.store(upload, &snapshot, since, monitor));
         let manifest = stored.inspect_err(|_| {
             let _ = admin.delete_snapshot(&snapshot.full_name(), true);
         })?;
 
-        let last = LastBackup {
-            number: manifest.id.number,
-            taken_at_seconds: snapshot.taken_at_seconds,
+        let done = BackupNews::Done(snapshot.id, last(&manifest));
+        let note = || match self.is_noted {
+            true => admin.note_backup(self.volume.id, done.clone()),
+            false => Ok(()),
         };
-        let done = BackupNews::Done(snapshot.id, last);
-        (monitor.await_confirmation(|| admin.note_backup(self.volume.id, done.clone())))
-            .and_then(|()| self.delete_snapshots(admin, |it| it.id < snapshot.id))
-            .and_then(|()| {
-                let series = self.repository.series(name)?;
-                Ok(self.repository.prune(&series, self.retention)?)
-            })
+        (monitor.await_confirmation(note))
+            .and_then(|()| self.delete_snapshots(admin, &known, |it| it.id < snapshot.id))
+            .and_then(|()| self.prune())
             .context("the back-up is whole, but the older ones have not been pruned")?;
         Ok(manifest)
     }
 
+    fn prune(&self) -> Result<()> {
+        self.turn.at_bucket(|| {
+            let series = self.repository.series(&self.volume.name)?;
+            (self.repository).prune(&series, self.retention, now_seconds())?;
+            Ok(())
+        })
+    }
+
     fn store(
         &self,
-        series: Series,
+        mut upload: Upload,
         snapshot: &SnapshotView,
         since: Option<PinId>,
         monitor: &mut CopyMonitor,
@@ -96,52 +155,62 @@ impl Backup<'_> {
         attachment.attach(&name, Access::ReadOnly, false, monitor)?;
         let volume = attachment.open(&name, monitor)?;
 
+        let (cluster, id) = self.volume_key();
         let disk = Disk {
             name: self.volume.name.clone(),
-            cluster: self.config.manager.key.0,
-            id: self.volume.id.0,
+            cluster,
+            id,
             size_bytes: volume.size_bytes(),
             block_bytes: volume.block_bytes(),
             taken_at_seconds: snapshot.taken_at_seconds,
             snapshot: self.identity(snapshot),
         };
+        let size_bytes = disk.size_bytes;
         let header = Header {
-            size_bytes: disk.size_bytes,
+            size_bytes,
             ..Header::default()
         };
-        let mut upload = self.repository.begin(series);
+        let (repository, turn) = (self.repository.clone(), self.turn.clone());
+        // The end may wait for the bucket as long as a piece does, so a signal must be able to interrupt it too.
         let copy = move |volume: &Volume, counters: &ProgressCounters| {
-            let put = |bytes: &[u8]| Ok(upload.put(bytes)?);
+            let put = |bytes: &[u8]| Ok(turn.at_bucket(|| upload.put(bytes))?);
             write_difference(volume, since, (&header, &Origin::default()), put, counters)?;
-            upload.drain()?;
-            Ok(upload)
+            Ok(turn.at_bucket(|| repository.finish(upload, disk, since.is_none()))?)
         };
-        let copied = monitor.watch(volume, Some(disk.size_bytes), copy);
-        let (_, upload) = copied.map_err(|error| match error.downcast_ref() {
+        let copied = monitor.watch(volume, Some(size_bytes), copy);
+        let (_, manifest) = copied.map_err(|error| match error.downcast_ref() {
             Some(Error::Fenced | Error::Refused) => anyhow!(
-                "a snapshot that the back-up needs was deleted, as happens when the guest needs its space\n\
+                "a snapshot that the back-up needs was deleted, as happens when the guest needs its space or a flattening ends\n\
                  hint: see `stonework status`, and run the back-up again"
             ),
             _ => error,
         })?;
-        Ok(self.repository.finish(upload, disk, since.is_none())?)
+        Ok(manifest)
+    }
+
+    fn volume_key(&self) -> ([u8; 32], u64) {
+        (self.config.manager.key.0, self.volume.id.0)
     }
 
     fn identity(&self, snapshot: &SnapshotView) -> [u8; 32] {
         identity(&self.config.manager.key, snapshot)
     }
 
-    /// A volume may be backed up to several buckets, and has a snapshot for each.
-    fn prefix(&self) -> String {
-        format!("{BACKUP_SNAPSHOT_PREFIX}{:.8}", self.repository.tag())
-    }
-
-    fn own_snapshots(&self, admin: &mut ManagerClient) -> Result<Vec<SnapshotView>> {
-        let (prefix, mut all) = (self.prefix(), admin.list_snapshots(&self.volume.name)?);
+    /// A volume may be backed up to several buckets, and has a snapshot for each. One with another name is this
+    /// bucket's too if it is `known` to it, as after the bucket has moved.
+    fn own_snapshots(
+        &self,
+        admin: &mut ManagerClient,
+        known: &[[u8; 32]],
+    ) -> Result<Vec<SnapshotView>> {
+        let prefixes = [self.repository.tag(), self.repository.shared_tag()].map(prefix);
+        let is_own = |it: &SnapshotView| {
+            prefixes.iter().any(|prefix| it.name.starts_with(prefix))
+                || known.contains(&self.identity(it))
+        };
+        let mut all = admin.list_snapshots(&self.volume.name)?;
         all.retain(|it| {
-            is_backup_snapshot_name(&it.name)
-                && it.name.starts_with(&prefix)
-                && it.state != SnapshotState::Deleting
+            is_backup_snapshot_name(&it.name) && it.state != SnapshotState::Deleting && is_own(it)
         });
         Ok(all)
     }
@@ -150,13 +219,25 @@ impl Backup<'_> {
     fn delete_snapshots(
         &self,
         admin: &mut ManagerClient,
+        known: &[[u8; 32]],
         is_unwanted: impl Fn(&SnapshotView) -> bool,
     ) -> Result<()> {
-        for snapshot in self.own_snapshots(admin)? {
+        for snapshot in self.own_snapshots(admin, known)? {
             if is_unwanted(&snapshot) && snapshot.attachments.is_empty() {
                 admin.delete_snapshot(&snapshot.full_name(), false)?;
             }
         }
         Ok(())
+    }
+}
+
+fn prefix(tag: String) -> String {
+    format!("{BACKUP_SNAPSHOT_PREFIX}{tag:.8}")
+}
+
+fn last(backup: &Manifest) -> LastBackup {
+    LastBackup {
+        number: backup.id.number,
+        taken_at_seconds: backup.disk.taken_at_seconds,
     }
 }

@@ -298,7 +298,11 @@ pub fn unfinished_name(name: &str) -> String {
 
 /// Whether an import is writing the volume, or was killed while it did.
 pub fn is_unfinished_name(name: &str) -> bool {
-    name.starts_with(UNFINISHED)
+    let nonce = name
+        .strip_prefix(UNFINISHED)
+        .and_then(|it| it.rsplit_once('-'));
+    !name.contains(TENANT_SEPARATOR)
+        && nonce.is_some_and(|(_, it)| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// Gives the whole volume its name. A manager that is away is waited for, since the copy may have taken hours.

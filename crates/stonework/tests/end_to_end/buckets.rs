@@ -122,7 +122,8 @@ fn a_new_cluster_restores_each_back_up_and_a_lying_bucket_is_found_out() {
         .fails_with("no back-up 4");
 
     backups.alone("verify vol0").succeeds();
-    let piece = backups.s3.objects("/1-").pop().unwrap();
+    let mut objects = backups.s3.objects("/1-").into_iter();
+    let piece = objects.rfind(|it| !it.ends_with("/confirmed")).unwrap();
     let mut lie = backups.s3.curl("PUT", &format!("/{piece}"));
     lie.args(["--data", "a piece of somebody's choosing"])
         .succeeds();
@@ -173,11 +174,9 @@ fn the_service_keeps_the_schedule_and_serves_the_api() {
     api::snapshot(&acme, "acme:v", "mine").is(201);
 
     // Without its snapshot the next is full, and so the first is pruned.
-    eventually("the snapshot is deleted", || {
-        acme.ask(&format!("DELETE /volumes/acme:v/snapshots/{own}"))
-            .0
-            == 204
-    });
+    let deletion = format!("DELETE /volumes/acme:v/snapshots/{own}");
+    acme.ask(&deletion).fails(403, "forbidden");
+    eventually("the snapshot is deleted", || admin.ask(&deletion).0 == 204);
     admin.send(&format!("POST {path}"), json!(null)).is(202);
     eventually("the first is pruned", || {
         backups.list("acme:v") == [(2, true)]
@@ -207,4 +206,111 @@ fn the_service_keeps_the_schedule_and_serves_the_api() {
         backups.alone(&format!("delete {volume}")).succeeds();
     }
     assert_eq!(backups.s3.objects("manifests/"), [""; 0]);
+}
+
+/// Release 0.3.0 has written these objects: a full back-up of the volume `old`, and an increment.
+#[test]
+fn a_bucket_of_release_0_3_restores_and_a_bare_name_picks_no_namesake() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let backups = Backups::init(&cluster, "");
+    for line in include_str!("bucket-0.3.txt").lines() {
+        let (name, digits) = line.split_once(' ').unwrap();
+        if name == "secret" {
+            fs::write(cluster.path("backup.secret"), digits).unwrap();
+            continue;
+        }
+        let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
+        let object = Vec::from_iter((0..digits.len()).step_by(2).map(byte));
+        fs::write(cluster.path("object"), object).unwrap();
+        let mut put = backups.s3.curl("PUT", &format!("/site/one/{name}"));
+        put.arg("-T").arg(cluster.path("object")).succeeds();
+    }
+    let restore = |words: &str, name: &str| {
+        (backups.at(&cluster, &format!("restore {words} --as {name}"))).succeeds();
+        (cluster.command(&format!("volume attach {name} --node gateway-0"))).succeeds();
+        contents(&mut cluster.open_volume(name)).concat()
+    };
+    let block_at = |offset: usize, byte| {
+        let mut image = vec![0; MIB as usize];
+        image[offset..offset + 4096].fill(byte);
+        image
+    };
+    assert!(restore("old --number 1", "first") == block_at(0, 1));
+    assert!(restore("old", "old") == block_at(8192, 2));
+
+    for _ in 0..2 {
+        backups.at(&cluster, "create old").succeeds();
+    }
+    assert_eq!(
+        backups.list("old"),
+        [(1, true), (2, false), (3, true), (4, false)]
+    );
+    (backups.at(&cluster, "restore old --as either")).fails_with("several volumes named old");
+    let listed = backups.alone("list --json").json();
+    assert_ne!(listed[0]["cluster"], listed[3]["cluster"]);
+    backups.alone("delete old --former").succeeds();
+    backups
+        .alone(&format!("verify old={}", listed[3]["volume_id"]))
+        .succeeds();
+
+    // The manifest's copy stands in for it. When that is lost too, the manager still knows of the back-up.
+    let lose = |object: String| backups.s3.curl("DELETE", &format!("/{object}")).succeeds();
+    let mut objects = backups.s3.objects("/4-");
+    objects.sort();
+    lose(objects.remove(0));
+    assert_eq!(backups.alone("verify old --json").json()["number"], 4);
+    objects.into_iter().for_each(|it| _ = lose(it));
+    (backups.at(&cluster, "restore old --as older")).fails_with("has heard of back-up 4");
+}
+
+#[test]
+fn the_bucket_says_what_is_due() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let schedule =
+        "schedule = [{ volumes = 'vol0', every = '2s' }, { volumes = '*', every = '1d' }]";
+    let backups = Backups::init(&cluster, schedule);
+    let has_one = |name: &str| {
+        eventually("it has a back-up, of which the manager has heard", || {
+            let views = backups.at(&cluster, "status --json").json();
+            let is_noted = |it: &Value| it["volume"] == name && !it["last"].is_null();
+            views.as_array().unwrap().iter().any(is_noted) && !backups.list(name).is_empty()
+        });
+        let later = backups.list("vol0").len() + 2;
+        eventually("the service has looked again", || {
+            backups.list("vol0").len() >= later
+        });
+        assert_eq!(backups.list(name).len(), 1);
+    };
+
+    cluster
+        .command("volume create unfinished-business --size 4M")
+        .succeeds();
+    let mut service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    has_one("unfinished-business");
+    cluster
+        .command("volume rename unfinished-business daily")
+        .succeeds();
+    has_one("daily");
+    backups.alone("delete daily").succeeds();
+    has_one("daily");
+
+    service.kill();
+    let second = cluster.path("second.toml");
+    let settings = fs::read_to_string(&backups.file).unwrap();
+    fs::write(
+        &second,
+        settings.replace("/one", "/two").replace(schedule, ""),
+    )
+    .unwrap();
+    for words in ["init", "create daily", "create daily"] {
+        let mut command = cluster.command(&format!("backup {words} --backup-config"));
+        command.arg(&second).env("NO_PROXY", "127.0.0.1").succeeds();
+    }
+    let views = backups.at(&cluster, "status --json").json();
+    assert_eq!(views[0]["last"]["number"], backups.list("daily")[0].0);
+
+    cluster.command("volume delete daily").succeeds();
+    cluster.command("trash restore daily").succeeds();
+    let _service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    has_one("daily");
 }

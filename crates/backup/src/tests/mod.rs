@@ -1,21 +1,24 @@
-use std::collections::BTreeMap;
-use std::io::{self, Read};
-use std::sync::Arc;
+mod faults;
+mod model;
+mod s3;
 
-use futures::TryStreamExt;
-use futures::executor::block_on;
-use object_store::memory::InMemory;
-use object_store::{ObjectStore, ObjectStoreExt};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
+
+use bytes::Bytes;
+use http::{Method, StatusCode};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::s3::{Reply, Request, S3, Served};
 use crate::pieces::PIECE_BYTES;
+use crate::series::{Attempt, Object};
 use crate::*;
 
 const NAME: &str = "acme:web1";
 
 struct Site {
-    store: Arc<InMemory>,
+    s3: S3,
     repository: Repository,
 }
 
@@ -35,7 +38,23 @@ fn disk(taken_at_seconds: u64) -> Disk {
     }
 }
 
-fn keep_last(last: usize) -> Retention {
+const fn within(within_seconds: u64) -> Retention {
+    Retention {
+        last: 0,
+        within_seconds,
+    }
+}
+
+fn bucket(serve: impl Fn(Request) -> Reply + Send + Sync + 'static, secret: Secret) -> Bucket {
+    Bucket::served_by(Served(serve), "http://127.0.0.1:1", secret)
+}
+
+fn honest(s3: &S3, secret: Secret) -> Bucket {
+    let s3 = s3.clone();
+    bucket(move |it| s3.serve(&it), secret)
+}
+
+const fn keep_last(last: usize) -> Retention {
     Retention {
         last,
         within_seconds: 0,
@@ -44,9 +63,16 @@ fn keep_last(last: usize) -> Retention {
 
 impl Site {
     fn new() -> Self {
-        let store = Arc::new(InMemory::new());
-        let repository = Repository::prepare(Bucket::new(store.clone(), secret())).unwrap();
-        Self { store, repository }
+        let s3 = S3::default();
+        let repository = Repository::prepare(honest(&s3, secret())).unwrap();
+        Self { s3, repository }
+    }
+
+    /// The repository, as a command sees it whose replies `serve` gives.
+    fn behind(&self, serve: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Repository {
+        let mut repository = self.repository.clone();
+        repository.bucket = bucket(serve, secret());
+        repository
     }
 
     fn series(&self) -> Series {
@@ -54,7 +80,7 @@ impl Site {
     }
 
     fn upload(&self, stream: &[u8]) -> Upload {
-        let mut upload = self.repository.begin(self.series());
+        let mut upload = self.repository.begin(self.series(), None).unwrap();
         stream
             .chunks(3 << 20)
             .for_each(|it| upload.put(it).unwrap());
@@ -78,22 +104,30 @@ impl Site {
     }
 
     fn prune(&self, retention: Retention) -> Vec<u64> {
-        self.repository.prune(&self.series(), retention).unwrap();
-        Vec::from_iter(self.series().manifests.keys().map(|it| it.number))
+        (self.repository.prune(&self.series(), retention, u64::MAX)).unwrap();
+        self.numbers()
+    }
+
+    fn numbers(&self) -> Vec<u64> {
+        Vec::from_iter(self.series().backups().map(|it| it.id.number))
     }
 
     fn objects(&self) -> BTreeMap<String, Vec<u8>> {
-        let listed: Vec<_> = block_on(self.store.list(None).try_collect()).unwrap();
-        let fetch = |it| block_on(async { self.store.get(it).await?.bytes().await }).unwrap();
-        let names = listed.iter().map(|it| &it.location);
-        names.map(|it| (it.to_string(), fetch(it).into())).collect()
+        let objects = self.s3.0.lock().unwrap().clone().into_iter();
+        objects.map(|(name, it)| (name, it.into())).collect()
     }
 
     fn tamper(&self, name: &str, object: Option<Vec<u8>>) {
+        let mut objects = self.s3.0.lock().unwrap();
         match object {
-            Some(it) => drop(block_on(self.store.put(&name.into(), it.into())).unwrap()),
-            None => block_on(self.store.delete(&name.into())).unwrap(),
-        }
+            Some(it) => objects.insert(name.into(), it.into()),
+            None => objects.remove(name),
+        };
+    }
+
+    /// Leaves the objects that release 0.3.0 would have written.
+    fn forget_confirmations(&self) {
+        (self.s3.0.lock().unwrap()).retain(|name, _| !name.ends_with("/confirmed"));
     }
 }
 
@@ -113,8 +147,8 @@ fn streams_of_any_length_come_back_and_the_bucket_sees_nothing() {
 
 #[test]
 fn only_the_right_secret_opens_a_prepared_bucket() {
-    let Site { store, .. } = Site::new();
-    let with = |secret| Bucket::new(store.clone(), secret);
+    let Site { s3, .. } = Site::new();
+    let with = |secret| honest(&s3, secret);
 
     let typed = format!("\u{feff}{}\r\n", "0707-0707 ".repeat(8));
     assert!(Repository::open(with(typed.parse().unwrap())).is_ok());
@@ -123,7 +157,7 @@ fn only_the_right_secret_opens_a_prepared_bucket() {
         let opened = open(with(Secret::generate()));
         assert!(matches!(opened, Err(Error::WrongSecret)));
     }
-    let empty = Bucket::new(Arc::new(InMemory::new()), secret());
+    let empty = honest(&S3::default(), secret());
     assert!(matches!(Repository::open(empty), Err(Error::NotPrepared)));
 }
 
@@ -132,6 +166,8 @@ fn a_bucket_that_changes_swaps_or_hides_any_object_is_found_out() {
     let site = Site::new();
     site.back_up(&vec![1; PIECE_BYTES + 5], true);
     let newest = site.back_up(&[2; 5], false);
+    // With its copy, a manifest would outlive each lie.
+    site.forget_confirmations();
     let mut objects = site.objects();
     objects.retain(|name, _| name.contains('/'));
 
@@ -158,17 +194,13 @@ fn a_pruning_keeps_what_the_wanted_back_ups_build_on() {
     for is_full in [true, false, false, true, false, true, false] {
         site.back_up(b"stream", is_full);
     }
-    let within = |within_seconds| Retention {
-        last: 0,
-        within_seconds,
-    };
 
     assert_eq!(site.prune(keep_last(5)), [1, 2, 3, 4, 5, 6, 7]);
     assert_eq!(site.prune(within(301)), [4, 5, 6, 7]);
     assert_eq!(site.prune(keep_last(0)), [6, 7]);
-    assert_eq!(site.objects().len(), 1 + 2 * 2);
+    assert_eq!(site.objects().len(), 1 + 2 * 3);
 
-    site.repository.delete_all(&site.series()).unwrap();
+    site.repository.delete(site.series().everything()).unwrap();
     assert_eq!(site.objects().len(), 1);
 }
 
@@ -195,9 +227,11 @@ fn a_new_volume_of_the_same_name_pushes_out_none_of_the_old_ones_back_ups() {
     };
     assert_eq!(site.prune(within), [3, 4, 7]);
 
-    site.repository.delete_former(&site.series()).unwrap();
+    let series = site.series();
+    let former = series.those(|it| it.disk.cluster != [9; 32]).unwrap();
+    site.repository.delete(former).unwrap();
     assert_eq!(site.prune(Retention::ALL), [7]);
-    assert_eq!(site.objects().len(), 1 + 2);
+    assert_eq!(site.objects().len(), 1 + 3);
 }
 
 #[test]
@@ -215,6 +249,7 @@ fn a_broken_chain_is_not_built_on_and_does_not_push_out_a_sound_one() {
 
     site.back_up(b"4", true);
     assert_eq!(site.prune(keep_last(1)), [4]);
+    assert_eq!(site.objects().len(), 1 + 3);
 }
 
 #[test]
@@ -228,7 +263,15 @@ fn a_chain_ends_when_it_is_long_or_has_doubled() {
             disk: disk(0),
             stream_bytes,
         };
-        series.manifests.insert(manifest.id, Some(manifest));
+        let listed_pieces = pieces::count(stream_bytes);
+        let attempt = Attempt {
+            manifest: Some(manifest),
+            manifest_object: Object::Sound,
+            listed_pieces,
+            listed_bytes: stream_bytes + listed_pieces * secret::SEAL_BYTES as u64,
+            ..Attempt::default()
+        };
+        series.attempts.insert(id(number), attempt);
         series.base().is_some()
     };
 
@@ -263,7 +306,7 @@ fn no_order_of_commands_harms_a_back_up_that_has_succeeded() {
                 }
                 4 if !listings.is_empty() => {
                     let listing = listings.remove(rng.random_range(0..listings.len()));
-                    site.repository.prune(&listing, keep_last(1)).unwrap();
+                    site.repository.prune(&listing, keep_last(1), 0).unwrap();
                 }
                 _ => {}
             }

@@ -1,0 +1,13 @@
+# 4096: No back-up ended on a slow link
+
+**Who found it.** An independent test of back-ups, by a model.
+
+**How it showed.** At 700 KiB/s a back-up of 144 MiB failed after 300 s. A restore was thrown away after four seconds without its bucket.
+
+**The cause.** Sixteen pieces shared the link, and each had 150 s in all. The client repeated a request only ten times, quickly.
+
+**The fix.** A request fails only after 150 s in which no part of its body or reply has moved. The client's own `read_timeout` would count the upload as silence, so we carry its requests ourselves. Pieces and the end of a back-up are repeated for 15 minutes, and a piece that reads wrong is asked for three times. A command's first requests still fail within seconds, so a mistyped endpoint shows at once.
+
+**The cost.** A back-up whose bucket goes away in mid-copy is reported only after those 15 minutes.
+
+**The test.** `only_silence_ends_a_request`.
