@@ -83,6 +83,20 @@ def upgrade(c: MixedCluster, guests: list[Guest], steps: list[str]) -> None:
 
 def go_back_and_forth(c: MixedCluster, guests: list[Guest]) -> None:
     """Until the switch, each kind of node can return to the earlier release."""
+    # A return that stops halfway is given up, so the servers that it has done must restart again.
+    restarter, unless_s2 = Restarter(c, LAST), ["--", "sh", "-c", 'test "$STONEWORK_SERVER" != s2 && "$@"', "sh"]
+    c.fails(THIS, "the command for s2 has failed", "cluster", "restart", *unless_s2, *restarter.words[1:])
+    restarter.build = THIS
+    assert not (result := c.run(THIS, "cluster", "restart", *restarter.words)).returncode, result
+    restarter.finish()
+    assert not c.ask(THIS, "status")["releases"]["nodes_on_other_releases"]
+
+    # The switch would shut out a gateway that has no volume yet.
+    c.restart("g2", LAST)
+    c.wait(lambda: c.ask(THIS, "status")["releases"]["nodes_on_other_releases"])
+    c.fails(THIS, "g2 does not know format 12", "cluster", "switch-format")
+    c.restart("g2", THIS)
+
     for build in (LAST, THIS):
         for name in ("s0", "g0", "manager", *STANDBYS):
             replace(c, name, build)
@@ -126,7 +140,8 @@ def check_switch_is_final(c: MixedCluster) -> None:
 def main(order: str) -> None:
     first, last = [*STANDBYS, "g0", "manager", "servers", "g1"], ["g1", "g0", "servers", *STANDBYS, "manager"]
     first = first if STANDBYS else ["manager", "servers", "g0", "g1"]
-    with STACK, Site(LAST, gateways=2) as c:
+    with STACK, Site(LAST, gateways=3) as c:
+        c.restart("g2", THIS)
         guests = start_guests(c, reconnects=False)
         c.ask(LAST, "manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
         upgrade(c, guests, first if order == "manager-first" else last)

@@ -173,7 +173,7 @@ class Restarter(threading.Thread):
     def __init__(self, cluster: MixedCluster, build: str = THIS) -> None:
         super().__init__(daemon=True)
         self.c, self.build, self.directory = cluster, build, Path(cluster.d, "restart requests")
-        self.directory.mkdir()
+        self.directory.mkdir(exist_ok=True)
         self.words = ["--", "touch", f"{self.directory}/{{name}}"]
         self.restarted: list[str] = []
         self.stopping = threading.Event()

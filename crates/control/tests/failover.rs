@@ -145,3 +145,21 @@ fn a_leader_of_the_last_release_is_found_beside_standbys_of_this_one() {
     assert_eq!(call(vec![leader.clone(), standby.clone()]), Ok(()));
     assert_eq!(call(vec![standby, leader]), Ok(()));
 }
+
+#[test]
+fn a_standby_does_not_hide_that_the_leader_is_of_a_later_release() {
+    let leader = listen(|_, _| {
+        let mut greeting = Greeting::new(None);
+        (greeting.known.oldest, greeting.known.newest) = (FORMATS.newest + 1, FORMATS.newest + 1);
+        message::encode_in(
+            FORMATS.newest,
+            Some(&greeting),
+            &refuse(RefusalKind::Invalid),
+        )
+    });
+    let standby = manager(|_| refuse(RefusalKind::Standby));
+    let failure = client(vec![leader, standby])
+        .with_timeout(TIMEOUT)
+        .start_scrub();
+    assert_eq!(failure.unwrap_err().code(), "release_mismatch");
+}

@@ -13,7 +13,7 @@
 //!
 //! Nothing here is stored, since the nodes tell the next manager again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use stonework_control::{Greeting, Refusal, RefusalKind, ReleaseStatus, Role, Speaker};
@@ -199,7 +199,9 @@ impl Releases {
         let connected = Vec::from_iter(self.behind.values());
         let needed = || servers_in_use(registry).chain(hosts());
         let old = needed().filter(|(_, key)| is_behind(key) && !force || connected.contains(key));
-        let old = names::list(old.map(|(name, _)| name));
+        // The switch would shut out a host that runs, though it has no attachment yet.
+        let idle = self::hosts(registry).filter(|(_, key)| !force && connected.contains(key));
+        let old = names::list(BTreeSet::from_iter(old.chain(idle).map(|(name, _)| name)));
         if !old.is_empty() {
             let message = format!("the release of {old} does not know format {format}");
             return Err(Refusal::new(RefusalKind::InUse, message).hint(

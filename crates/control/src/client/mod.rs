@@ -238,7 +238,7 @@ impl ManagerClient {
         loop {
             let mut failure =
                 self.unreachable(net::Error::Io(io::Error::other("no address is configured")));
-            let mut is_worth_retrying = false;
+            let (mut is_worth_retrying, mut mismatch) = (false, None);
             for _ in 0..count {
                 match self.call_in_its_format(request, held, &mut handshakes) {
                     Err(Error::Refused(
@@ -257,9 +257,9 @@ impl ManagerClient {
                         .into();
                         is_worth_retrying = true;
                     }
+                    Err(error @ Error::Mismatch(_)) => mismatch = Some(error),
                     // A refusal tells the caller more than a manager that is down, so it is the
                     // failure that is kept.
-                    Err(mismatch @ Error::Mismatch(_)) => failure = mismatch,
                     Err(Error::Unreachable { reason, .. })
                         if matches!(failure, Error::Unreachable { .. }) =>
                     {
@@ -276,6 +276,8 @@ impl ManagerClient {
                 self.preferred = (self.preferred + 1) % count;
             }
 
+            // A standby does not know of a switch, so its word that a leader is coming would hide the mismatch.
+            mismatch.map_or(Ok(()), Err)?;
             let has_timed_out = promised_at.elapsed() >= self.timeout
                 || started.elapsed() / MAX_TAKEOVERS >= self.timeout;
             if !is_worth_retrying || has_timed_out {

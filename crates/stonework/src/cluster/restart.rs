@@ -3,7 +3,7 @@
 //! No two members of a group or a log share a rack, so a cluster can spare one whole rack, once all other
 //! servers are in sync. The manager judges that before each rack, as it does for `server can-stop`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -82,6 +82,7 @@ pub fn run(admin: &Admin, arguments: Arguments) -> Result<()> {
         progress: Progress::new(),
         done: servers.iter().filter(|it| file.has_restarted(it)).count(),
         total: servers.len(),
+        restarted: Vec::new(),
         file,
     };
     if restart.file.is_resumed {
@@ -93,21 +94,27 @@ pub fn run(admin: &Admin, arguments: Arguments) -> Result<()> {
     for rack in &racks {
         restart.restart_rack(rack)?;
     }
+    restart.restart_other_releases(&arguments.skip)?;
     // Whoever goes on to the gateways or to other work counts on full redundancy.
+    restart.await_sync(&servers)?;
     if let Some(rack) = racks.first() {
         restart.await_stoppable(rack, "the last servers to catch up")?;
     }
 
-    let Restart { file, progress, .. } = restart;
+    let Restart {
+        file,
+        progress,
+        restarted,
+        ..
+    } = restart;
     drop(progress);
     file.finish()?;
-    let names = Vec::from_iter(servers.iter().map(|it| &it.name));
-    admin.print(&json!({ "restarted": names }), |_| {
-        say!(
-            "restarted {} servers in {} racks",
-            servers.len(),
-            racks.len()
-        )
+    let names = servers.iter().map(|it| &it.name);
+    let earlier = Vec::from_iter(names.filter(|it| !restarted.contains(it)));
+    let json = json!({ "restarted": restarted, "restarted_earlier": earlier });
+    admin.print(&json, |_| match (restarted.len(), earlier.len()) {
+        (count, 0) => say!("restarted {count} servers in {} racks", racks.len()),
+        (count, rest) => say!("restarted {count} servers; the other {rest} had restarted before"),
     })
 }
 
@@ -142,6 +149,8 @@ struct Restart<'a> {
     progress: Progress,
     done: usize,
     total: usize,
+    /// The servers that this command has restarted.
+    restarted: Vec<String>,
 }
 
 impl Restart<'_> {
@@ -161,13 +170,63 @@ impl Restart<'_> {
         let domain = &left[0].domain;
         self.await_stoppable(&left, &format!("{domain} to be spared"))?;
 
+        self.file.note_runs(&self.manager.list_servers()?)?;
         let deadline = Instant::now().checked_add(self.timeout);
         for batch in left.chunks(MAX_COMMANDS) {
             self.run_commands(batch, deadline)?;
+            self.file.note_commands(batch)?;
         }
         self.await_return(&left, deadline)?;
         self.done += left.len();
+        (self.restarted).extend(left.iter().map(|it| it.name.clone()));
         Ok(())
+    }
+
+    /// Restarts the servers that an earlier command has done, if they run none of the releases that this one has
+    /// started. Another package has been installed since, as when an upgrade is given up halfway.
+    fn restart_other_releases(&mut self, skip: &[String]) -> Result<()> {
+        let servers = select(self.manager.list_servers()?, skip)?.into_iter();
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            servers.partition(|it| self.restarted.contains(&it.name));
+        let installed = BTreeSet::from_iter(own.iter().filter_map(|it| it.release.as_ref()));
+        others.retain(|it| {
+            self.file.has_restarted(it)
+                && !installed.is_empty()
+                && it
+                    .release
+                    .as_ref()
+                    .is_some_and(|it| !installed.contains(it))
+        });
+        self.file.forget(&others)?;
+        self.done = self.done.saturating_sub(others.len());
+        (racks_of(&others).iter()).try_for_each(|rack| self.restart_rack(rack))
+    }
+
+    /// The wait before a rack asks only about the servers that share a group or a log with it.
+    fn await_sync(&mut self, servers: &[ServerView]) -> Result<()> {
+        let (deadline, permille) = (Instant::now().checked_add(self.timeout), self.permille());
+        let mut names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
+        follow_on(&mut self.progress, |progress| {
+            // In a busy cluster some server is always fetching a late part, so each need be in sync only once.
+            let listed = self.manager.list_servers()?.into_iter();
+            let behind =
+                listed.filter(|it| it.in_sync_groups < it.groups && names.contains(&it.name));
+            names = Vec::from_iter(behind.map(|it| it.name));
+            if names.is_empty() {
+                return Ok(Some(()));
+            }
+            // This question has the manager ask for the commits that bring a server the latest writes.
+            self.manager
+                .blockers_to_stopping(&names[..1], Duration::ZERO)?;
+            let names = abbreviate(&names, names.len() as u64);
+            ensure!(
+                !is_past(deadline),
+                "all servers are restarted, but {names} has not caught up\n\
+                 hint: run this command again, and it goes on waiting"
+            );
+            progress.show(permille, &format!("waiting for {names} to catch up"));
+            Ok(None)
+        })
     }
 
     fn await_stoppable(&mut self, servers: &[&ServerView], what: &str) -> Result<()> {

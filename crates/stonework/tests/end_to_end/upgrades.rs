@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 
 use serde_json::json;
 use stonework_control::message::{self, Response};
@@ -10,7 +11,9 @@ use stonework_wire::PROTOCOL_NAME;
 
 use stonework_dev::Signal;
 
-use crate::harness::{Api, Load, MIB, Run, Site, TIMEOUT, TestCluster, eventually};
+use crate::harness::{
+    Api, Background, Load, MIB, Region, Run, Site, TIMEOUT, TestCluster, eventually,
+};
 
 #[test]
 fn every_node_stops_cleanly_on_sigterm_and_a_rolling_restart_costs_the_guest_no_error() {
@@ -96,6 +99,59 @@ fn no_server_can_be_stopped_while_a_peer_has_only_just_begun_to_hang() {
             TIMEOUT.as_secs()
         ))
         .succeeds();
+}
+
+/// `cluster restart` of only these servers.
+fn restart_of(cluster: &TestCluster, names: &[&str], words: &str) -> Command {
+    let servers = cluster.admin().unwrap().list_servers().unwrap().into_iter();
+    let others = servers.filter(|it| !names.contains(&it.name.as_str()));
+    let skips = String::from_iter(others.map(|it| format!("--skip {} ", it.name)));
+    let mut command = cluster.command(&format!("cluster restart {skips}{words}"));
+    command.env("XDG_STATE_HOME", cluster.path("state"));
+    command
+}
+
+#[test]
+fn a_server_that_only_wakes_up_does_not_count_as_restarted() {
+    let cluster = TestCluster::up("--servers 6 --size 16M");
+    cluster.wait_ok();
+    cluster.signal("server-3", Signal::STOP).unwrap();
+    eventually("it is seen to be down", || {
+        cluster.admin().unwrap().status().unwrap().servers.up == 5
+    });
+    let restart = || restart_of(&cluster, &["server-3"], "-- false");
+    restart().fails_with("the command for server-3 has failed");
+
+    cluster.signal("server-3", Signal::CONT).unwrap();
+    cluster.wait_ok();
+    restart().fails_with("the command for server-3 has failed");
+}
+
+#[test]
+fn a_restart_ends_only_when_a_rack_that_shares_nothing_with_the_first_has_caught_up() {
+    let cluster = TestCluster::up("--servers 7 --size 32M");
+    cluster.command("server drain server-0").succeeds();
+    cluster.wait_ok();
+    cluster.command("throttle 1M").succeeds();
+
+    let requests = cluster.path("request-of-");
+    let words = format!("-- touch {}{{name}}", requests.display());
+    let mut restart = restart_of(&cluster, &["server-0", "server-6"], &words);
+    let mut restart = Background(restart.spawn().unwrap());
+    for name in ["server-0", "server-6"] {
+        let request = cluster.path(&format!("request-of-{name}"));
+        eventually("its restart is asked for", || request.exists());
+        cluster.stop(name).unwrap();
+        if name == "server-6" {
+            Region::filled(&mut cluster.disk(), 0..24 * MIB);
+        }
+        cluster.start(&[name]).unwrap();
+    }
+
+    assert!(restart.0.wait().unwrap().success());
+    let servers = cluster.admin().unwrap().list_servers().unwrap();
+    let last = servers.iter().find(|it| it.name == "server-6").unwrap();
+    assert!(last.groups > 0 && last.in_sync_groups == last.groups);
 }
 
 #[test]
