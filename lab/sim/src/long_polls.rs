@@ -408,7 +408,10 @@ impl World {
             return self.claim(id);
         };
         self.host_mut(to)?.seen = listed.digest;
-        let Some(own) = listed.list.into_iter().find(|it| it.id == id) else {
+        // As for a real host, an attachment is lost too if the manager has forgotten its takeover.
+        let was_standby = self.attachment(id).listed.is_standby;
+        let own = listed.list.into_iter().find(|it| it.id == id);
+        let Some(own) = own.filter(|it| was_standby || !it.is_standby) else {
             return self.claim(id);
         };
 

@@ -304,3 +304,31 @@ fn a_detached_holder_whose_claim_is_refused_gets_an_error() {
         story.must_end(read);
     });
 }
+
+/// The new holder has yet to open the volume, so no record names it.
+#[test]
+fn a_takeover_that_a_restored_manager_has_forgotten_is_claimed() {
+    for restore in [Action::Restore, Action::Revert] {
+        Story::tell(|story| {
+            let holder = story.world.join(Role::Holder).expect("a manager is up");
+            story.ready(holder);
+            assert!(story.write(holder, 0).is_done());
+            let standby = story.join(Role::Standby);
+            story.step(Action::Backup);
+
+            let opening = story.hold_for(standby, Site::Open, Story::ALL);
+            story.world.promote(standby).expect("a manager is up");
+            story.wait(1);
+            story.step(restore);
+            story.lose(opening);
+
+            let write = story.write(standby, 0);
+            for _ in 0..20 {
+                story.heartbeats(Story::ALL);
+                story.step(Action::Notify);
+                story.wait(1);
+            }
+            story.must_succeed(write);
+        });
+    }
+}
