@@ -2,19 +2,20 @@
 //!
 //! A commit may land at any point of a read. The buffer is looked at first and in one step, and lets
 //! go of a change only once the index has it, so the two together miss nothing. A part may be freed
-//! before its blocks have been fetched, and the read then starts again.
+//! before its blocks have been fetched. The read then looks those units up again, and keeps all others,
+//! since a large one might otherwise never outrun the cleaner.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use smallvec::SmallVec;
 use stonework_index::Found;
 use stonework_map::{BLOCK_BYTES, Grain, Line, PinId};
 use stonework_segment::{Blocks, Segments};
-use stonework_task::{Signal, Unavailable, Weight};
+use stonework_task::{Signal, Weight};
 use stonework_wire::Priority;
 
 use crate::committing::commit::Committer;
@@ -244,9 +245,72 @@ async fn load(
     locate: impl AsyncFn(Range<u64>) -> Extents,
     on_retry: impl Fn(),
 ) -> Result<(Vec<Bytes>, u32), Error> {
-    let mut backoff = None;
+    let runs = std::slice::from_ref(&blocks);
+    let (items, rounds) = try_load(committer, runs, &locate).await?;
+    if !items.iter().any(Bytes::is_empty) {
+        return Ok((items, rounds));
+    }
+    Box::pin(load_rest(committer, blocks, items, locate, on_retry)).await
+}
+
+/// Goes on with a read of which some items are missing.
+async fn load_rest(
+    committer: &Committer,
+    blocks: Range<u64>,
+    items: Vec<Bytes>,
+    locate: impl AsyncFn(Range<u64>) -> Extents,
+    on_retry: impl Fn(),
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let unit_blocks = u64::from(committer.session().volume().block_bytes) / BLOCK;
+    let mut items = Vec::from_iter(one_for_each_block(items));
+    let mut missing = missing_units(&items, &blocks, unit_blocks);
+    let mut backoff = committer.manager.backoff();
     loop {
-        let (mut items, mut wanted) = (Vec::with_capacity(1), SmallVec::new());
+        on_retry();
+        let (fresh, rounds) = try_load(committer, &missing, &locate).await?;
+        for (block, item) in (missing.iter().cloned().flatten()).zip(one_for_each_block(fresh)) {
+            items[(block - blocks.start) as usize] = item;
+        }
+
+        let before = std::mem::replace(&mut missing, missing_units(&items, &blocks, unit_blocks));
+        if missing.is_empty() {
+            return Ok((items, rounds));
+        } else if missing == before {
+            backoff.pause().await;
+        }
+    }
+}
+
+fn one_for_each_block(items: Vec<Bytes>) -> impl Iterator<Item = Bytes> {
+    items.into_iter().flat_map(|item| {
+        let starts = (0..item.len().max(1)).step_by(BLOCK_BYTES);
+        starts.map(move |start| item.slice(start..item.len().min(start + BLOCK_BYTES)))
+    })
+}
+
+/// The runs of units that lack a block, given an item for each. Their other blocks are read again too, since
+/// a write may come between the two looks.
+fn missing_units(items: &[Bytes], blocks: &Range<u64>, unit_blocks: u64) -> Vec<Range<u64>> {
+    let mut runs: Vec<Range<u64>> = Vec::new();
+    for (block, _) in blocks.clone().zip(items).filter(|(_, it)| it.is_empty()) {
+        let start = block - block % unit_blocks;
+        let unit = start.max(blocks.start)..(start + unit_blocks).min(blocks.end);
+        match runs.last_mut() {
+            Some(last) if last.end >= unit.start => last.end = unit.end,
+            _ => runs.push(unit),
+        }
+    }
+    runs
+}
+
+/// Like [`load`], for several runs, and with an empty item for each block that could not be fetched.
+async fn try_load(
+    committer: &Committer,
+    runs: &[Range<u64>],
+    locate: &impl AsyncFn(Range<u64>) -> Extents,
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let (mut items, mut wanted) = (Vec::with_capacity(1), SmallVec::new());
+    for blocks in runs {
         let mut next = blocks.start;
         while next < blocks.end {
             // A longer look may stop anywhere, and a unit must not be read in two.
@@ -256,27 +320,16 @@ async fn load(
                 lay_out(extent, &mut items, &mut wanted)?;
             }
         }
-
-        if let Ok(rounds) = fetch(committer, &mut wanted, &mut items).await {
-            return Ok((items, rounds));
-        }
-        on_retry();
-        match &mut backoff {
-            None => backoff = Some(committer.manager.backoff()),
-            Some(backoff) => backoff.pause().await,
-        }
     }
+    let rounds = fetch(committer, &mut wanted, &mut items).await;
+    Ok((items, rounds))
 }
 
 /// Asks each segment once for all its blocks, and decrypts them.
 ///
 /// Overwrites scatter a large read over many segments. Each one's share would be a small errand, and those stay on
 /// the thread that serves other guests too. So segments share an errand, until it has [`ERRAND_BLOCKS`].
-async fn fetch(
-    committer: &Committer,
-    wanted: &mut [Wanted],
-    items: &mut [Bytes],
-) -> Result<u32, Unavailable> {
+async fn fetch(committer: &Committer, wanted: &mut [Wanted], items: &mut [Bytes]) -> u32 {
     wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
     let mut blocks = 0;
     let batches: SmallVec<[_; 1]> = wanted
@@ -290,11 +343,11 @@ async fn fetch(
 
     let read = |batch| read_plain(&committer.segments, batch);
     let Blocks { data, rounds } = match batches[..] {
-        [only] => read(only).await?,
-        _ => concat(try_join_all(batches.iter().copied().map(read)).await?),
+        [only] => read(only).await,
+        _ => concat(join_all(batches.iter().copied().map(read)).await),
     };
     (wanted.iter().zip(data)).for_each(|(one, data)| items[one.item] = data);
-    Ok(rounds.max(1))
+    rounds.max(1)
 }
 
 fn concat(reads: Vec<Blocks>) -> Blocks {
@@ -305,10 +358,7 @@ fn concat(reads: Vec<Blocks>) -> Blocks {
 }
 
 /// An errand that gives the plain bytes for each of these blocks, of which there is at least one.
-fn read_plain(
-    segments: &Segments,
-    wanted: &[Wanted],
-) -> impl Future<Output = Result<Blocks, Unavailable>> + use<> {
+fn read_plain(segments: &Segments, wanted: &[Wanted]) -> impl Future<Output = Blocks> + use<> {
     let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
     let reads: SmallVec<[_; 1]> = by_segment.map(SegmentRead::new).collect();
     let weights =
@@ -323,9 +373,7 @@ fn read_plain(
     let read = move |segments: Segments| async move {
         match &reads[..] {
             [only] => only.run(&segments).await,
-            all => Ok(concat(
-                try_join_all(all.iter().map(|it| it.run(&segments))).await?,
-            )),
+            all => concat(join_all(all.iter().map(|it| it.run(&segments))).await),
         }
     };
     // It takes kilobytes, which every future around it would otherwise have, and copy.
@@ -354,14 +402,17 @@ impl SegmentRead {
         }
     }
 
-    /// The plain bytes for each place.
-    async fn run(&self, segments: &Segments) -> Result<Blocks, Unavailable> {
+    /// The plain bytes for each place. All are empty if the segment cannot be read.
+    async fn run(&self, segments: &Segments) -> Blocks {
         let Self {
             line,
             places,
             blocks,
         } = self;
-        let Blocks { data, rounds } = segments.read(line, blocks, Priority::Guest).await?;
+        let Ok(Blocks { data, rounds }) = segments.read(line, blocks, Priority::Guest).await else {
+            let data = vec![Bytes::new(); places.len()];
+            return Blocks { data, rounds: 0 };
+        };
         let mut decryptor = segments
             .session()
             .cipher(line.segment.volume)
@@ -374,10 +425,10 @@ impl SegmentRead {
                     .map(|&(_, address)| decryptor.apply(address, stored.clone())),
             );
         }
-        Ok(Blocks {
+        Blocks {
             data: plain,
             rounds,
-        })
+        }
     }
 }
 
@@ -434,4 +485,24 @@ fn lay_out(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_that_lacks_one_block_is_read_again_as_a_whole() {
+        let lengths = [0, 4, 0, 1, 0, 9, 0];
+        let items = lengths.map(|blocks| zeros(blocks * BLOCK_BYTES));
+        let items = Vec::from_iter(one_for_each_block(items.into()));
+        let blocks = 3..21;
+        assert_eq!(items.len(), blocks.clone().count());
+        assert_eq!(
+            missing_units(&items, &blocks, 1),
+            [3..4, 8..9, 10..11, 20..21]
+        );
+        assert_eq!(missing_units(&items, &blocks, 4), [3..4, 8..12, 20..21]);
+        assert_eq!(missing_units(&items, &blocks, 8), [blocks]);
+    }
 }
