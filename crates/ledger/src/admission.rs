@@ -105,6 +105,20 @@ impl Standing {
         report.incarnation != self.incarnation
     }
 
+    /// Whether the report is of a new run on another disk than that of the latest run, or on an older copy of it.
+    pub fn is_other_disk(&self, report: &MemberReport) -> bool {
+        if !self.is_new_run(report) {
+            return false;
+        }
+        // A recovery may have found the server, and then only its first disk has the first range of positions.
+        if self.start == Start(0) {
+            return report.position / POSITION_LEAP != 1;
+        }
+        let mut next = self.clone();
+        next.handle_report(ServerId::default(), report, Term(0));
+        !next.sound_runs().any(|runs| runs.contains(&self.start))
+    }
+
     /// Takes a server's report. If that calls for an admission, the manager must save this standing before
     /// it sends the admission, or makes a log with the server.
     pub fn handle_report(

@@ -7,6 +7,7 @@
 
 mod audit;
 mod ballots;
+mod changed_disks;
 mod claims;
 mod confirmation;
 mod delays;

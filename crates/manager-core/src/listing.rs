@@ -27,13 +27,11 @@ pub(crate) struct Listing {
     pub(crate) ahead_in: Vec<VolumeId>,
     /// Whether `volumes` lacks something that was listed, or any of that is news to the manager.
     pub(crate) has_news: bool,
-    pub(crate) stores_parts: bool,
     pub(crate) lacks_parts: bool,
 }
 
 impl Listing {
     fn add(&mut self, state: &Registry, mut status: VolumeStatus) {
-        self.stores_parts |= status.shares.iter().any(|it| it.stored_parts > 0);
         self.lacks_parts |= status.shares.iter().any(|it| it.lacking_parts > 0);
 
         let known = state.volumes.get(&status.volume).map(|entry| &entry.record);

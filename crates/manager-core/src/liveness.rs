@@ -16,11 +16,13 @@ use rustc_hash::FxHashMap;
 use stonework_control::message::MAX_ACCUSATIONS;
 use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
 use stonework_map::{
-    Accusation, Generation, Group, GroupId, LogSeat, MemberCounters, Misbehaviour, Position,
-    PublicKey, ServerId, ShareStatus, Start, Suspect, Volume, VolumeId, VolumeStatus,
+    Accusation, Generation, Group, GroupId, Incarnation, LogSeat, MemberCounters, MemberReport,
+    Misbehaviour, Position, PublicKey, ServerId, ShareStatus, Start, Suspect, Volume, VolumeId,
+    VolumeStatus,
 };
 use stonework_mutant::mutant;
 
+use crate::changed_disks;
 use crate::delays::Backlog;
 use crate::hashed_map::HashedMap;
 use crate::listing::Listing;
@@ -64,8 +66,14 @@ const EXCUSE_TIME: Duration = Duration::from_secs(10);
 /// For how long a host's logs avoid a server that it has called slow.
 const COMPLAINT_TIME: Duration = Duration::from_secs(10 * 60);
 
-/// How long an admin has to put former disks back, before blank ones take their places for good.
-const BLANK_DISK_PATIENCE: Duration = Duration::from_secs(10 * 60);
+/// A run whose [changed disk](crate::changed_disks) is kept out.
+struct KeptOut {
+    incarnation: Incarnation,
+    is_blank: bool,
+    /// When its last report was refused.
+    called_at: Instant,
+    is_accepted: bool,
+}
 
 /// What this process has heard from one server.
 pub(crate) struct ServerLiveness {
@@ -86,8 +94,8 @@ pub(crate) struct ServerLiveness {
     addresses_paid_until: Instant,
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
-    /// Since when this process has waited for its former disk, if it has a blank one.
-    blank_since: Instant,
+    /// Its last run, if that has been kept out.
+    kept_out: Option<KeptOut>,
     pub(crate) down_since: Instant,
     pub(crate) up_since: Instant,
     /// When it last called in a [release](crate::releases) that cannot report to this manager.
@@ -130,7 +138,7 @@ impl ServerLiveness {
             changed_at: None,
             addresses_paid_until: now,
             disk_changed_at: None,
-            blank_since: now,
+            kept_out: None,
             down_since: now,
             up_since: now,
             mismatched_at: None,
@@ -168,6 +176,26 @@ impl ServerLiveness {
 
     pub(crate) fn has_reported(&self) -> bool {
         self.reported_at.is_some()
+    }
+
+    fn is_unheard(&self) -> bool {
+        !self.has_reported() && !self.has_kept_out_disk()
+    }
+
+    /// Whether its last run has been kept out, even if that has ended.
+    pub(crate) fn has_kept_out_disk(&self) -> bool {
+        self.kept_out.is_some()
+    }
+
+    /// Whether an admin has accepted the disk of the reporting run.
+    pub(crate) fn has_accepted_disk(&self, report: &MemberReport) -> bool {
+        let kept_out = self.kept_out.as_ref();
+        kept_out.is_some_and(|it| it.is_accepted && it.incarnation == report.incarnation)
+    }
+
+    /// When it last gave a sign of life, if it is down.
+    pub(crate) fn absent_since(&self) -> Instant {
+        (self.kept_out.as_ref()).map_or(self.down_since, |it| it.called_at.max(self.down_since))
     }
 
     /// Whether it is up, and says that it has had its admission.
@@ -341,13 +369,13 @@ impl Liveness {
             .servers
             .iter()
             .filter(|(_, entry)| entry.address.is_some());
-        self.is_in_grace_period() && known.any(|(&id, _)| !self[id].has_reported())
+        self.is_in_grace_period() && known.any(|(&id, _)| self[id].is_unheard())
     }
 
     /// Whether the server is registered, and is up or may be on its way back.
     pub(crate) fn is_probably_up(&self, server: ServerId) -> bool {
         self.get(server)
-            .is_some_and(|it| it.is_up() || self.is_in_grace_period() && !it.has_reported())
+            .is_some_and(|it| it.is_up() || self.is_in_grace_period() && it.is_unheard())
     }
 
     /// Whether a member of the volume's log counts towards its next record. Any disk stores a proposal, but
@@ -365,11 +393,14 @@ impl Liveness {
     }
 
     /// Whether the server may be given a shard now.
-    pub(crate) fn can_take_shard(&self, state: &State, server: ServerId) -> bool {
+    pub(crate) fn can_take_shard(&self, state: &Registry, server: ServerId) -> bool {
         let entry = &state.servers[&server];
         // A server that a recovery found has no failure domain until an admin names one.
         let has_domain = !entry.domain.starts_with(UNNAMED);
-        self[server].is_up() && entry.intent == Intent::Keep && has_domain
+        self[server].is_up()
+            && entry.intent == Intent::Keep
+            && has_domain
+            && !changed_disks::bars_new_shards(state, server)
     }
 
     /// Whether an admin has given the server up, and it is down.
@@ -563,6 +594,17 @@ impl Liveness {
         self.is_whole(registry, server, group) && self.has_latest_writes(registry, server, group)
     }
 
+    /// The same, by the test of [a check](Self::has_passed_check), which a busy cluster can pass.
+    pub(crate) fn has_been_rebuilt(
+        &self,
+        registry: &Registry,
+        server: ServerId,
+        group: &Group,
+    ) -> bool {
+        self.has_passed_check(registry, server, group)
+            && self.has_latest_writes(registry, server, group)
+    }
+
     /// Whether the member cannot have lost or missed what no commit has yet. Nothing rebuilds
     /// that, so a server that has been away counts as faulty until the volumes have committed. So
     /// does a joiner until its move has ended, which takes a commit of each volume.
@@ -724,62 +766,49 @@ impl Liveness {
         self.server_mut(id).returns = Some((now, (flaps + 1).min(MAX_FLAPS)));
     }
 
-    pub(crate) fn note_disk_change(
-        &mut self,
-        registry: &mut Registry,
-        id: ServerId,
-        is_blank: bool,
-    ) {
-        self.server_mut(id).disk_changed_at = Some(self.now);
-        self.server_mut(id).blank_since = self.now;
-        registry.set_blank_disk(id, is_blank);
+    /// The reporting run is kept out, so its server is down. Returns whether that is news.
+    pub(crate) fn keep_out(&mut self, id: ServerId, report: &MemberReport) -> bool {
+        let (now, server) = (self.now, self.server_mut(id));
+        if server.is_up() {
+            server.go_down(now);
+        }
+        let last = server.kept_out.replace(KeptOut {
+            incarnation: report.incarnation,
+            is_blank: report.position == 0,
+            called_at: now,
+            is_accepted: false,
+        });
+        last.is_none_or(|it| it.incarnation != report.incarnation)
     }
 
-    /// Stops counting the disks as blank that have been rebuilt, or whose former ones have not come back.
-    pub(crate) fn review_blank_disks(&mut self, registry: &mut Registry) {
-        let is_over = |&server: &ServerId| {
-            let is_rebuilt = |group| {
-                self.has_passed_check(registry, server, group)
-                    && self.has_latest_writes(registry, server, group)
-            };
-            registry.servers[&server].has_blank_disk
-                && (self[server].blank_since + BLANK_DISK_PATIENCE <= self.now
-                    || registry.shards_of(server).all(is_rebuilt))
-        };
-        for server in Vec::from_iter(self.servers().filter(is_over)) {
-            registry.set_blank_disk(server, false);
+    /// Whether the server runs, and would be up but for its disk.
+    pub(crate) fn is_kept_out(&self, id: ServerId) -> bool {
+        let kept_out = self.get(id).and_then(|it| it.kept_out.as_ref());
+        kept_out.is_some_and(|it| self.now < it.called_at + MAX_SILENCE)
+    }
+
+    /// The same, and that disk is empty or has lost rows.
+    pub(crate) fn is_kept_out_blank(&self, id: ServerId) -> bool {
+        self.is_kept_out(id) && self[id].kept_out.as_ref().is_some_and(|it| it.is_blank)
+    }
+
+    pub(crate) fn accept_disk(&mut self, id: ServerId) {
+        if let Some(kept_out) = &mut self.server_mut(id).kept_out {
+            kept_out.is_accepted = true;
+        }
+    }
+
+    pub(crate) fn let_in(&mut self, id: ServerId, has_changed_disk: bool) {
+        let (now, server) = (self.now, self.server_mut(id));
+        server.kept_out = None;
+        if has_changed_disk {
+            server.disk_changed_at = Some(now);
         }
     }
 
     /// Thaws the frozen groups for which their members vouch.
     pub(crate) fn thaw_groups(&self, registry: &mut Registry) {
         registry.thaw(|registry, id| self.vouches_for(registry, registry.group(id)));
-    }
-
-    /// Whether the server is one of more than f with blank disks in a group that cannot rebuild them.
-    ///
-    /// Such a server is not admitted. Its former disk is likely to be put back, and a commit that had been
-    /// stored on the blank ones meanwhile would then be lost, with the volume's index. The other members count
-    /// only if they have spoken since this disk came, since one may have gone down with it and still seem up.
-    pub(crate) fn awaits_former_disk(&self, registry: &Registry, server: ServerId) -> bool {
-        let is_blank = |server: &ServerId| registry.servers[server].has_blank_disk;
-        let is_beyond_repair = |group: &Group| {
-            let is_alive = |it: ServerId| {
-                self[it].is_up() && self[it].has_spoken_since(self[server].blank_since)
-            };
-            let intact = members(group).filter(|it| is_alive(*it) && !is_blank(it));
-            let has_data = |&id: &VolumeId| {
-                let mut statuses = members(group).filter_map(|it| self[it].share(id, group.id));
-                // A holder would commit to the blank disks what is so far only in its log.
-                registry.volume(id).log.quota_bytes > 0
-                    || registry.volume(id).view.catalog(group.id).parts > 0
-                    || statuses.any(|it| it.stored_parts > 0)
-            };
-            members(group).filter(is_blank).count() > group.code.faults()
-                && intact.count() < group.code.data()
-                && registry.volumes_in(group.id).live.iter().any(has_data)
-        };
-        is_blank(&server) && registry.shards_of(server).any(is_beyond_repair)
     }
 
     /// Keeps what the report says of volumes that exist. `responded_at` is when the previous report on

@@ -97,7 +97,7 @@ impl LogPlacer<'_> {
         let (intent, liveness) = (self.registry.servers[&server].intent, self.liveness);
         [
             intent == Intent::Abandon,
-            !liveness.is_probably_up(server) || liveness.awaits_former_disk(self.registry, server),
+            !liveness.is_probably_up(server),
             room_bytes > 0 && self.room_on(volume, server) < room_bytes,
             intent != Intent::Keep,
             liveness.is_slow_for(server, volume),
@@ -116,7 +116,27 @@ impl LogPlacer<'_> {
         joiners
             .iter()
             .all(|&it| !self.drawbacks(volume, it, room_bytes).contains(&true))
+            && !joiners
+                .iter()
+                .any(self.surplus_of_changed_disks(volume, stayers))
             && self.registry.two_in_one_domain(all).is_none()
+    }
+
+    /// Is shown joiners in turn, and tells those whose [changed disks](crate::changed_disks) would be more than f in the
+    /// log. The servers of a log need not share a group, and their true disks would never speak for these seats.
+    fn surplus_of_changed_disks(
+        &self,
+        volume: &Volume,
+        stayers: &[ServerId],
+    ) -> impl FnMut(&ServerId) -> bool {
+        let servers = &self.registry.servers;
+        let is_marked = |id: &ServerId| servers.get(id).is_some_and(|it| it.has_blank_disk);
+        let mut count = stayers.iter().filter(|it| is_marked(it)).count();
+        let faults = volume.code.faults();
+        move |server| {
+            count += usize::from(is_marked(server));
+            is_marked(server) && count > faults && !mutant!(logs_take_changed_disks)
+        }
     }
 
     /// The best servers for the seats that `stayers` leave free.
@@ -167,6 +187,9 @@ impl LogPlacer<'_> {
                     placement_hash(volume.id, server),
                 )
             });
+            let mut is_surplus = self.surplus_of_changed_disks(volume, stayers);
+            let surplus = Vec::from_iter(servers.extract_if(.., |it| is_surplus(it)));
+            servers.extend(surplus);
 
             // A group has at least t members, so there are enough servers, even if an admin has since said
             // that two of them share a failure domain.
@@ -404,7 +427,6 @@ impl LogPlacer<'_> {
     pub(crate) fn can_be_replaced(&self, volume: &Volume) -> bool {
         let is_ready = |&server: &ServerId| {
             self.liveness.get(server).is_some_and(|it| it.is_up())
-                && !self.liveness.awaits_former_disk(self.registry, server)
                 && (self.liveness[server].is_admitted() || !volume.is_idle())
         };
         let code = volume.code.log();
@@ -416,14 +438,6 @@ impl LogPlacer<'_> {
                 .filter(is_ready)
                 .count()
                 >= code.quorum()
-    }
-
-    /// Whether the record must wait, because it gives seats, and its log has too many blank disks that are not admitted.
-    /// Those may yet give way to the true disks, which would never speak for that log, so nobody could close it.
-    pub(crate) fn awaits_former_disks(&self, next: &Volume) -> bool {
-        let members = self.registered_members(next);
-        let blank = members.filter(|&it| self.liveness.awaits_former_disk(self.registry, it));
-        next.log.last_seated_at() == next.revision && blank.count() > next.code.faults()
     }
 
     /// The part of that which is quick to tell: whether enough of the volume's present servers are up.

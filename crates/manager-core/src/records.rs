@@ -371,7 +371,7 @@ impl Records {
             let follows_own_fence =
                 !entry.needs_fence && (entry.needs_deletion() || entry.wanted_rollback.is_some());
             work.stage = if follows_own_fence || work.notice == Some(entry.record.revision) {
-                self.propose_or_park(parts, next, cause)
+                parts.propose_noted(next, cause)
             } else {
                 work.notice = Some(next.revision);
                 parts.propose_notice(id, Cause::Other)
@@ -404,9 +404,6 @@ impl Records {
             match parts.judge(id, &ticket) {
                 Outcome::Nothing => self.answered.push((ticket.sender, id)),
                 Outcome::Wait => work.parked.push(ticket),
-                Outcome::Record(next) if parts.placer().awaits_former_disks(&next) => {
-                    work.parked.push(ticket)
-                }
                 Outcome::Record(next)
                     if (self.introductions).delay_record(
                         parts.registry,
@@ -430,16 +427,8 @@ impl Records {
         let is_left_over = !parts.registry.volumes[&id].proposed_space.is_empty();
         let successor = is_left_over.then(|| next::copy(parts.registry.volume(id)));
         if let Some(next) = parts.idle_change(id).or(successor) {
-            work.stage = self.propose_or_park(parts, next, Cause::Other);
+            work.stage = parts.propose_noted(next, Cause::Other);
         }
-    }
-
-    fn propose_or_park(&mut self, parts: &mut Parts, next: Volume, cause: Cause) -> Stage {
-        if parts.placer().awaits_former_disks(&next) {
-            self.parked_in.insert(next.id);
-            return Stage::Free;
-        }
-        parts.propose_noted(next, cause)
     }
 
     /// Takes the first ticket whose sender has some of its share left.

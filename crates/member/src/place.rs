@@ -60,12 +60,8 @@ impl Duty {
     /// The records under which the member signs for a caller that has this epoch of the group.
     pub fn for_signing(self, host: &Host, call: &Call, epoch: Epoch) -> Result<Seated, Refusal> {
         match self {
-            // A blank disk may stand in for one that is only unmounted, and would take away what it stored.
-            _ if host.standing.server().is_none()
-                && !stonework_mutant::mutant!(blank_disks_sign) =>
-            {
-                Err(Refusal::NotAdmitted)
-            }
+            // A blank or old disk may stand in for one that is only unmounted, and would take away what it stored.
+            _ if !host.standing.may_sign() => Err(Refusal::NotAdmitted),
             Self::Unknown => Err(Refusal::Behind),
             Self::Keep(seated) if seated.group.epoch < epoch => Err(Refusal::Behind),
             Self::Keep(seated) => {

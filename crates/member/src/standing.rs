@@ -201,6 +201,12 @@ impl Standing {
         self.admission.borrow().is_some() && self.sound_runs.borrow().contains(seat.start)
     }
 
+    /// Whether this run may give receipts and votes. No disk can tell by itself that it is an old one.
+    pub fn may_sign(&self) -> bool {
+        mutant!(old_disks_sign => return self.server().is_some());
+        self.admission.borrow().is_some() || mutant!(blank_disks_sign)
+    }
+
     pub fn sound_runs(&self) -> Runs {
         self.sound_runs.borrow().clone()
     }

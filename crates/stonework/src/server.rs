@@ -2,6 +2,7 @@
 //! runs one server in the foreground.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -14,6 +15,9 @@ use crate::output::{say, table};
 use crate::progress::follow;
 use crate::volume::await_end_of_right;
 use crate::{roles, stopping};
+
+/// A server that is kept out reports twice a second.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 #[command(arg_required_else_help = true)]
@@ -91,6 +95,15 @@ enum Command {
         /// The size of each one's file system as `df -h` shows it, or its `store.capacity_bytes`
         #[arg(long)]
         size: Size,
+    },
+    /// Let servers go on with the blank or old disks that `stonework status` says are kept out.
+    ///
+    /// Use this only if their former disks are lost for good. Those lack all later writes, so putting
+    /// several of them back would lose these
+    AcceptDisk {
+        /// The servers
+        #[arg(required = true)]
+        names: Vec<String>,
     },
     /// Forget a server that has been drained or replaced, once every client has heard of that. The
     /// server then destroys its key
@@ -186,6 +199,10 @@ pub fn run(
                 }
             })
         }
+        Command::AcceptDisk { names } => admin.print(&accept_disks(&mut manager, &names)?, |_| {
+            say!("accepted the present disks of {}", names.join(", "));
+            say!("do not put their former disks back; `stonework status --wait-ok 10m` waits for the rebuild");
+        }),
         Command::Remove { name, force, wait } => {
             remove(&mut manager, &name, force)?;
             if wait {
@@ -216,6 +233,25 @@ pub fn run(
             )
         }
     }
+}
+
+/// The manager keeps the word only in memory, and only for the servers' present runs. So this waits until it has acted.
+fn accept_disks(manager: &mut ManagerClient, names: &[String]) -> Result<Vec<ServerView>> {
+    manager.accept_disks(names)?;
+    let started = Instant::now();
+    follow(|_| {
+        let mut servers = manager.list_servers()?;
+        servers.retain(|it| names.contains(&it.name));
+        let Some(down) = servers.iter().find(|it| !it.up) else {
+            return Ok(Some(servers));
+        };
+        ensure!(
+            started.elapsed() < ACCEPTANCE_TIMEOUT,
+            "{} has not come up\nhint: see `stonework status`; if it or the manager has restarted, run this again",
+            down.name
+        );
+        Ok(None)
+    })
 }
 
 /// Asks again for as long as some client has yet to hear that the server has left.

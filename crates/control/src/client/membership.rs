@@ -65,6 +65,12 @@ impl ManagerClient {
             .map(drop)
     }
 
+    /// Says that the former disks of these servers will not be put back, so that their present ones may take writes.
+    pub fn accept_disks(&mut self, names: &[String]) -> Result<(), Error> {
+        let names = names.to_vec();
+        self.admin(AdminRequest::AcceptDisks { names }).map(drop)
+    }
+
     /// Keeps these servers from being replaced for so long, unless their groups are in danger. A time
     /// of 0 ends that.
     pub fn set_maintenance(&mut self, names: &[String], seconds: u64) -> Result<(), Error> {

@@ -8,6 +8,7 @@ use stonework_map::{Access, PublicKey};
 
 use super::Manager;
 use crate::audit::{act_as, audit, count_lines};
+use crate::changed_disks;
 use crate::confirmation::{self};
 use crate::recovery::{self};
 use crate::registry::{Event, Target};
@@ -284,13 +285,17 @@ impl Manager {
                 planner.plan_soon(liveness.now());
                 return small_disks::state_size(registry, &names, size_bytes).map(done);
             }
+            AcceptDisks { names } => {
+                let heard = (liveness, &self.recovery.promises);
+                return changed_disks::accept(registry, heard, &names).map(done);
+            }
             SetMaintenance { names, seconds } => {
                 let now = self.wall_clock.as_secs();
                 return maintenance::set(registry, liveness, &names, seconds, now).map(done);
             }
             ListServers => return Ok(Reply::Servers(self.views().servers())),
             CanStop { servers, within_ms } => {
-                liveness.review_blank_disks(registry);
+                changed_disks::review(registry, liveness);
                 let stopping = servers
                     .iter()
                     .filter_map(|it| registry.find_server(it).ok());
@@ -445,7 +450,7 @@ impl Manager {
             self.upkeep.hurry_all_exposures();
         }
         // An admin who is told that all is well may replace the next disk before the next tick.
-        self.liveness.review_blank_disks(&mut self.registry);
+        changed_disks::review(&mut self.registry, &self.liveness);
         // Between the end of one move and the start of the next, a drain would seem to be over.
         if self.planner.plan_at().is_some() {
             self.plan();

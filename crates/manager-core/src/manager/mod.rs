@@ -49,6 +49,7 @@ use stonework_map::{GoodSignatures, Incarnation, NodeKey, PinId, PublicKey, Serv
 
 pub use self::interventions::Intervention;
 use crate::ballots;
+use crate::changed_disks;
 use crate::claims::Claims;
 use crate::confirmation::Revoked;
 use crate::heartbeats::Heartbeats;
@@ -514,7 +515,7 @@ impl Manager {
         if !self.registry.overrides.is_passive {
             self.liveness.notice_silence(&self.registry);
         }
-        self.liveness.review_blank_disks(&mut self.registry);
+        changed_disks::review(&mut self.registry, &self.liveness);
         maintenance::expire(&mut self.registry, self.wall_clock.as_secs());
         self.releases.review(&mut self.registry);
         self.notice_absent_nodes();

@@ -6,6 +6,7 @@ use stonework_map::{MemberReport, PublicKey, ServerId};
 
 use super::{Held, Manager};
 use crate::ballots;
+use crate::changed_disks;
 use crate::heartbeats::{self};
 use crate::listing::Listing;
 use crate::long_polls::Link;
@@ -88,10 +89,11 @@ impl Manager {
         let promised = report.member.promised;
         (self.recovery).handle_promise(&mut self.registry, &mut self.records, server, promised);
         self.dispatch_events();
+        self.check_run_is_alive(link, server, &report.member)?;
+        changed_disks::check(&self.registry, &mut self.liveness, server, &report.member)?;
         if report.member.position == 0 {
             (self.recovery.promises).check_term_is_known(&self.registry, &self.liveness, server)?;
         }
-        self.check_run_is_alive(link, server, &report.member)?;
         if report.member.position == 0 && !self.liveness[server].has_reported() {
             self.registry.note_blank_arrival(server);
         }
@@ -101,18 +103,24 @@ impl Manager {
         let was_admitted = self.liveness[server].is_admitted();
         self.handle_stored_facts(server, &report)?;
 
-        let before = self.registry.servers[&server].last_seat(server);
+        let entry = &self.registry.servers[&server];
+        let before = entry.last_seat(server);
+        // A new server's first disk takes the place of none.
+        let has_changed_disk = entry.standing.is_other_disk(&report.member)
+            && (before.start.0 > 0
+                || self.registry.is_named(server)
+                || !self.registry.is_current());
         let admission = self.registry.admit(server, &report.member);
         let entry = &self.registry.servers[&server];
         let has_restarted = before.start.0 > 0 && entry.standing.has_restarted_since(before);
-        if has_restarted && entry.standing.has_forgotten(before) {
+        if has_changed_disk {
             tracing::warn!(
                 server = entry.name,
                 "a server is back with an empty or different disk"
             );
-            let is_blank = report.member.position == 0 && !listing.stores_parts;
-            (self.liveness).note_disk_change(&mut self.registry, server, is_blank);
         }
+        let change = (&report.member, has_changed_disk);
+        changed_disks::note_report(&mut self.registry, &mut self.liveness, server, change);
         let entry = &self.registry.servers[&server];
         if has_come_up {
             tracing::info!(
@@ -180,8 +188,6 @@ impl Manager {
         if self.recovery.awaits(&self.registry, server) || self.liveness[server].is_newly_ahead() {
             self.heartbeats.note_new_commands(server);
         }
-        let admission =
-            admission.filter(|_| !self.liveness.awaits_former_disk(&self.registry, server));
         let until = self.heartbeats.handle_report(
             &self.registry,
             &self.liveness,

@@ -237,8 +237,11 @@ impl Manager {
                     return Err(Refusal::new(RefusalKind::Unauthorized, message)
                         .hint("use one of those, and join this admin again afterwards"));
                 }
-                let is_allowed =
-                    !request.is_change() || matches!(request, AdminRequest::Resume { .. });
+                let is_allowed = !request.is_change()
+                    || matches!(
+                        request,
+                        AdminRequest::Resume { .. } | AdminRequest::AcceptDisks { .. }
+                    );
                 if is_allowed {
                     Ok(())
                 } else {

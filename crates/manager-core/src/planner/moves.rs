@@ -74,7 +74,7 @@ impl Memory {
         grace: Duration,
         server: ServerId,
     ) -> Duration {
-        let since = liveness[server].down_since.max(self.outage_at);
+        let since = liveness[server].absent_since().max(self.outage_at);
         grace.saturating_sub(liveness.now().saturating_duration_since(since))
     }
 }

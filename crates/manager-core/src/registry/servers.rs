@@ -175,8 +175,8 @@ impl Registry {
         }
     }
 
-    pub(crate) fn set_blank_disk(&mut self, id: ServerId, is_blank: bool) {
-        self.state.servers.edit(&id).has_blank_disk = is_blank;
+    pub(crate) fn set_changed_disk(&mut self, id: ServerId, is_marked: bool) {
+        self.state.servers.edit(&id).has_blank_disk = is_marked;
     }
 
     pub(crate) fn set_capacity(&mut self, id: ServerId, capacity: Capacity) {

@@ -58,6 +58,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         AdminRequest::RemoveServer { .. }
         | AdminRequest::MoveServers { .. }
         | AdminRequest::StateSize { .. }
+        | AdminRequest::AcceptDisks { .. }
         | AdminRequest::SetMaintenance { .. }
         | AdminRequest::AddNode { .. }
         | AdminRequest::RemoveNode { .. }
@@ -123,9 +124,10 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | AddNode { name, .. }
         | RemoveNode { name, .. } => vec![node_named(name)],
         RenameVolume { old, new } => vec![volume_named(old), volume_named(new)],
-        MoveServers { names, .. } | StateSize { names, .. } | SetMaintenance { names, .. } => {
-            names.iter().map(node_named).collect()
-        }
+        MoveServers { names, .. }
+        | StateSize { names, .. }
+        | AcceptDisks { names }
+        | SetMaintenance { names, .. } => names.iter().map(node_named).collect(),
         Revoke { who, .. } => {
             let key = who.parse().ok().filter(|key| registry.is_registered(key));
             let owner = key.map(|key| registry.name_of(&key));

@@ -5,12 +5,12 @@
 //! for this volume. The consent covers one log, and the members that do not speak for it at that moment.
 
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::{Group, LostMembers, Position, ServerId, Volume, VolumeId};
+use stonework_map::{LostMembers, Position, ServerId, Volume, VolumeId};
 
 use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::names;
-use crate::registry::{Registry, log_members, members};
+use crate::registry::{Registry, log_members};
 
 pub(crate) fn salvage(
     registry: &mut Registry,
@@ -52,17 +52,13 @@ pub(crate) fn salvage(
     // A volume that has yet to be relearned may have left the groups that the manager knows.
     let needs_relearning = registry.volumes[&id].needs_relearning;
     let mut groups = volume.shares.iter().map(|it| registry.group(it.group));
-    let stores = |&server: &ServerId| {
-        liveness[server].is_admitted()
-            || liveness[server].is_up() && !liveness.awaits_former_disk(registry, server)
-    };
-    let can_store = |group: &Group| members(group).filter(stores).count() >= group.code.quorum();
+    let can_store = |group| liveness.can_write(group);
     if !volume.is_idle() && !needs_relearning && !groups.all(can_store) {
         let message = format!(
             "the log of {name} is missing {servers}, but too few servers are up to store what a salvage finds"
         );
         return Err(Refusal::new(RefusalKind::InUse, message).hint(
-            "first start the servers that are down, or replace them; empty disks count once they are admitted, which can take ten minutes",
+            "first start the servers that are down, or replace them; a disk that is kept out counts after `stonework server accept-disk`",
         ));
     }
     if !force {

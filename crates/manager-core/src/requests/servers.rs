@@ -264,7 +264,9 @@ pub(crate) fn blockers_of_stopping(
         .iter()
         .flat_map(|&server| registry.groups_of(server))
     {
-        let is_whole = |member| liveness.is_whole(registry, member, group);
+        let is_whole = |member| {
+            liveness.is_whole(registry, member, group) && !registry.servers[&member].has_blank_disk
+        };
         check(
             format!("group {}", group.id),
             group.code,

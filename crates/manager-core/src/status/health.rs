@@ -23,6 +23,7 @@ use super::parallel;
 use super::suspects::Suspects;
 use super::usage;
 use super::views::Views;
+use crate::changed_disks;
 use crate::liveness::{Liveness, ServerLiveness};
 use crate::planner::{awaits_maintenance, joiner, rebuild_warning};
 use crate::records::Records;
@@ -357,7 +358,11 @@ impl<'a> HealthReport<'a> {
         full: &BTreeSet<ServerId>,
         unsound: &BTreeSet<VolumeId>,
     ) -> Health {
-        let is_sound = |server| self.is_whole(server, group) && !full.contains(&server);
+        let is_sound = |server| {
+            self.is_whole(server, group)
+                && !full.contains(&server)
+                && !self.registry.servers[&server].has_blank_disk
+        };
         let has_sound_logs = || {
             let mut volumes = self.registry.volumes_in(group.id).live.iter();
             volumes.all(|id| !unsound.contains(id))
@@ -375,13 +380,14 @@ impl<'a> HealthReport<'a> {
         }
     }
 
-    /// Whether fewer than m members have the disks that they had, while the others lack parts.
+    /// Whether fewer than m members have the disks that they had, while the others lack parts or are kept out.
     fn has_lost_data(&self, group: &Group) -> bool {
         let is_emptied = |&server: &ServerId| {
             let heard = &self.liveness[server];
             let mut shares = heard.volumes().flat_map(|it| &it.shares);
             heard.disk_changed_at.is_some()
                 && shares.any(|it| it.group == group.id && it.lacking_parts > 0)
+                || self.liveness.is_kept_out(server)
         };
         members(group).filter(is_emptied).count() > 2 * group.code.faults()
     }
@@ -391,18 +397,16 @@ impl<'a> HealthReport<'a> {
         let troubles = [self.members_trouble(id), self.stewards_trouble(id)];
         let (health, trouble) = troubles.into_iter().flatten().max_by_key(|it| it.0)?;
         // The other words would advise giving up servers that have all their data.
-        let mut members = log_members(self.registry.volume(id));
-        Some(
-            match members
-                .any(|it| self.liveness.get(it).is_some() && self.liveness.is_mismatched(it))
-            {
-                true => (
-                    health,
-                    "servers of another release are missing from the log of",
-                ),
-                false => (health, trouble),
-            },
-        )
+        let members = || log_members(self.registry.volume(id));
+        let is_mismatched = |it| self.liveness.get(it).is_some() && self.liveness.is_mismatched(it);
+        let trouble = if members().any(is_mismatched) {
+            "servers of another release are missing from the log of"
+        } else if members().any(|it| self.liveness.is_kept_out(it)) {
+            "servers whose disks are kept out are missing from the log of"
+        } else {
+            trouble
+        };
+        Some((health, trouble))
     }
 
     /// Servers that report may yet be out of the steward's reach, or refuse its term. A volume that is
@@ -596,8 +600,8 @@ impl<'a> HealthReport<'a> {
             .views
             .planner
             .too_many_down(self.registry, self.liveness);
-        let has_mismatch = (self.liveness.servers()).any(|it| self.liveness.is_mismatched(it));
-        if let Some((down, limit)) = too_many_down.filter(|_| !has_mismatch) {
+        let runs = |it| self.liveness.is_mismatched(it) || self.liveness.is_kept_out(it);
+        if let Some((down, limit)) = too_many_down.filter(|_| !self.liveness.servers().any(runs)) {
             reasons.push(format!(
                 "{down} servers are down, over the limit of {limit}, so none is being replaced; bring them back, or \
                  give up on some with `stonework server remove --force`"
@@ -605,7 +609,6 @@ impl<'a> HealthReport<'a> {
         }
         for (&id, entry) in self.registry.servers.iter() {
             let name = &entry.name;
-            let heard = &self.liveness[id];
             let is_member = self.registry.shards_of(id).next().is_some();
             if let Some(trouble) = self.trouble(id, is_member && too_many_down.is_none()) {
                 if is_member { &mut reasons } else { &mut notes }.push(format!("{name} {trouble}"));
@@ -629,14 +632,7 @@ impl<'a> HealthReport<'a> {
                      meant, accept its size with `stonework server drain {name} --cancel`"
                 ));
             }
-            if heard
-                .disk_changed_at
-                .is_some_and(|changed_at| self.liveness.now() - changed_at < NEW_DISK_NOTED_FOR)
-            {
-                notes.push(format!(
-                    "{name} is back with an empty or different disk; if that was not meant, check its mount"
-                ));
-            }
+            notes.extend(self.disk_note(id).map(|it| format!("{name} {it}")));
             if let Some(reason) = self.views.planner.blocked_reason(id) {
                 notes.push(format!("{name} cannot be replaced yet: {reason}"));
             }
@@ -665,6 +661,16 @@ impl<'a> HealthReport<'a> {
         }
         if self.liveness.is_mismatched(server) {
             return None;
+        }
+        if self.liveness.is_kept_out(server) {
+            let disk = match self.liveness.is_kept_out_blank(server) {
+                true => "a blank disk",
+                false => "an old or unknown disk",
+            };
+            let advice = changed_disks::advice(&entry.name);
+            return Some(format!(
+                "has {disk} that is kept out, since too many others have changed or are missing; {advice}"
+            ));
         }
         if entry.address.is_none() {
             return Some("has never reported".into());
@@ -701,12 +707,6 @@ impl<'a> HealthReport<'a> {
                     .into(),
             );
         }
-        if !heard.is_admitted() && self.liveness.awaits_former_disk(self.registry, server) {
-            return Some(
-                "has a blank disk that too few servers can rebuild; put its former disk back"
-                    .into(),
-            );
-        }
         if !heard.is_admitted() {
             return Some("is starting".into());
         }
@@ -717,7 +717,26 @@ impl<'a> HealthReport<'a> {
             true => "is rebuilding",
             false => "is comparing its data with the catalogs",
         };
-        (lagging > 0).then(|| format!("{doing} in {}", names::count(lagging, "group")))
+        let waiting = "has changed its disk, and counts as faulty until it has the latest writes and all members of its \
+                       groups have reported";
+        (lagging > 0)
+            .then(|| format!("{doing} in {}", names::count(lagging, "group")))
+            .or(entry.has_blank_disk.then(|| waiting.into()))
+    }
+
+    /// Whether the server's former disk may still be put back, in words that follow its name.
+    fn disk_note(&self, server: ServerId) -> Option<&'static str> {
+        let changed_at = self.liveness[server].disk_changed_at;
+        let is_recent = changed_at.is_some_and(|at| self.liveness.now() - at < NEW_DISK_NOTED_FOR);
+        if self.registry.servers[&server].has_blank_disk || self.liveness.is_kept_out(server) {
+            return Some(
+                "is back with an empty or different disk; if that was not meant, check its mount",
+            );
+        }
+        is_recent.then_some(
+            "is back with an empty or different disk, which now counts as its own; any other is outdated, so change \
+             mounts for one server at a time, each after `stonework status --wait-ok`",
+        )
     }
 
     fn progress_permille(&self) -> u16 {

@@ -37,6 +37,7 @@ fn read_after_a_restore(are_old_disks_swapped: bool) -> u8 {
     world.start_manager_on(backup, Provenance::Backup);
     (0..6).for_each(|index| world.start(index));
     world.vouch_for("manager");
+    world.accept_disks();
     world.run(2 * HOLDER_GRACE);
     let reasons = world.status().reasons;
     if reasons.iter().any(|it| it.contains("yet to relearn")) {
@@ -153,14 +154,13 @@ fn a_server_whose_death_is_unnoticed_lets_no_further_blank_disk_in() {
     put_back(world, disks);
 }
 
-/// An open bug. The two are admitted and rebuilt at once, and the holder's next log is made on them.
 #[test]
-#[should_panic(expected = "the volume does not open")]
 fn a_volume_opens_after_two_blank_disks_have_given_way_to_the_true_ones() {
     let mut world = World::with_volume(6);
     let disks = [0, 1].map(|index| world.servers[index].disk.after_crash(0));
     (0..2).for_each(|index| world.wipe(index));
     world.run(10 * SECOND);
-    world.wait_ok();
+    world.commit(A, "v");
+    world.run(3600 * SECOND);
     put_back(world, disks);
 }

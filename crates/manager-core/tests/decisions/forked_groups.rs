@@ -44,6 +44,7 @@ fn move_and_restore(
     world.run(10 * SECOND);
     world.vouch_for("manager");
     world.resume(true).unwrap();
+    world.accept_disks();
     world.run(5 * SECOND);
     meanwhile(&mut world);
     world.run(10 * SECOND);
@@ -151,6 +152,7 @@ fn new_groups_take_the_place_of_empty_ones_whose_disks_are_lost() {
     world.run(10 * SECOND);
     world.vouch_for("manager");
     world.resume(true).unwrap();
+    world.accept_disks();
     world.run(5 * SECOND);
 
     world.create_on(A, "w", 4 * MIB);

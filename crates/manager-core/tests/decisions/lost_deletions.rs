@@ -32,6 +32,7 @@ fn a_pending_deletion_can_be_salvaged_after_a_restore() {
         world.vouch_for("manager");
         world.resume(true).unwrap();
         (0..4).for_each(|index| world.wipe(index));
+        world.accept_disks();
         world.run(700 * SECOND);
 
         (world.admin(AdminRequest::ConfirmName { name, id })).unwrap();
@@ -55,6 +56,9 @@ fn an_image_that_was_deleted_before_its_clone_can_be_salvaged() {
     (0..3).for_each(|index| world.wipe(index));
     world.restart_manager();
     world.run(5 * SECOND);
+    world.vouch_for("manager");
+    world.accept_disks();
+    world.run(5 * SECOND);
 
     delete(&mut world, "c");
     salvage(&mut world, "c");
@@ -73,6 +77,9 @@ fn a_salvage_means_the_live_volume_before_its_deleted_namesake() {
     world.wait_ok();
     (0..3).for_each(|index| world.wipe(index));
     world.restart_manager();
+    world.run(5 * SECOND);
+    world.vouch_for("manager");
+    world.accept_disks();
     world.run(5 * SECOND);
 
     let (name, force) = ("image".into(), true);
@@ -95,6 +102,9 @@ fn the_status_gives_a_name_for_the_salvage_of_a_deleted_image_that_the_back_up_l
     world.wait_ok();
     (0..3).for_each(|index| world.wipe(index));
     world.restart_manager();
+    world.run(5 * SECOND);
+    world.vouch_for("manager");
+    world.accept_disks();
     world.run(5 * SECOND);
 
     delete(&mut world, "c");
@@ -121,6 +131,7 @@ fn a_name_is_not_confirmed_for_a_deleted_namesake_which_can_still_be_salvaged() 
     world.start_manager_on(world.manager.copy(), Provenance::Copy);
     world.run(5 * SECOND);
     world.vouch_for("manager");
+    world.accept_disks();
 
     let confirm = |id| AdminRequest::ConfirmName {
         name: "image".into(),

@@ -143,7 +143,10 @@ fn a_dead_drained_or_wiped_member_loses_only_its_seat() {
 fn more_than_f_members_that_are_lost_at_once_take_a_new_log() {
     let mut world = World::with_volume(6);
     let before = log(&mut world);
+    // A manager that has just started admits neither before the other.
     (0..2).for_each(|index| world.wipe(index));
+    world.restart_manager();
+    world.accept_disks();
     world.wait_ok();
     assert_ne!(log(&mut world).id, before.id);
     assert_eq!(world.read(A, "v", 0), Ok(1));

@@ -99,6 +99,8 @@ fn an_admin_can_have_blank_disks_admitted() {
     };
     assert_eq!(count_down(&mut world), 4);
     world.resume(true).unwrap();
+    assert_eq!(count_down(&mut world), 4);
+    world.accept_disks();
     assert_eq!(count_down(&mut world), 0);
 }
 

@@ -256,6 +256,7 @@ fn a_salvage_takes_consent_and_keeps_the_writes_that_old_disks_still_have() {
 
             world.kill_host(A);
             swap_disks(&mut world, 0..count, copies);
+            world.accept_disks();
             world.detach("v");
             assert_eq!(salvage(&mut world, false), Err(RefusalKind::InUse));
             assert_the_close_waits(&mut world);
@@ -279,6 +280,7 @@ fn a_salvage_leaves_out_a_segment_that_is_lost_and_says_so() {
     world.kill_host(A);
     world.run(2 * SECOND);
     swap_disks(&mut world, 0..3, copies);
+    world.accept_disks();
 
     salvage(&mut world, true).unwrap();
     assert_eq!(take_over_and_read(&mut world), [1, 0]);
@@ -290,6 +292,7 @@ fn a_salvage_leaves_out_a_segment_that_is_lost_and_says_so() {
 fn consent_to_a_salvage_does_not_cover_the_next_log() {
     let mut world = with_unclosed_log(6);
     swap_disks(&mut world, 0..2, Vec::new());
+    world.accept_disks();
     salvage(&mut world, true).unwrap();
     assert_eq!(take_over_and_read(&mut world), [1, 2]);
     world.wait_ok();
@@ -386,6 +389,7 @@ fn a_salvage_decides_again_when_servers_return_before_its_commit() {
         world.run(2 * SECOND);
         world.kill_host(A);
         let disks = swap_disks(&mut world, 0..4, copies);
+        world.accept_disks();
 
         // The closer makes do with the other two, but its commit needs these.
         (0..4).for_each(|index| world.servers[index].is_deaf = true);
@@ -397,6 +401,7 @@ fn a_salvage_decides_again_when_servers_return_before_its_commit() {
         world.run(45 * SECOND);
         (0..4).for_each(|index| world.servers[index].is_deaf = false);
         swap_disks(&mut world, 0..4, disks);
+        world.accept_disks();
         assert_eq!(take_over_and_read(&mut world), [1, 2]);
     }
 }
@@ -417,6 +422,7 @@ fn a_salvage_waits_for_a_server_outside_the_log_that_may_have_a_segment() {
         world.kill_host(A);
         world.restart(5);
         swap_disks(&mut world, 0..2, Vec::new());
+        world.accept_disks();
         world.run(5 * SECOND);
         world.kill(5);
         assert!(world.group_of("v").contains(&5) && !world.log_of("v").contains(&5));

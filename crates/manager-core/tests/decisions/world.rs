@@ -354,6 +354,27 @@ impl World {
         self.start(index);
     }
 
+    /// Keeps a server that has just started from the manager for this long.
+    pub fn delay_first_report(&mut self, index: usize, duration: Duration) {
+        self.servers[index].report_at = Some(self.now + duration);
+    }
+
+    /// Says that the former disks are lost of all servers that run and are kept out.
+    pub fn accept_disks(&mut self) {
+        self.run(SECOND);
+        let indexes = 0..self.servers.len();
+        let waiting = indexes.filter(|&it| self.servers[it].run.is_some() && !self.is_admitted(it));
+        let names = waiting.map(|it| format!("s{it}")).collect();
+        self.admin(AdminRequest::AcceptDisks { names }).unwrap();
+        self.run(SECOND);
+    }
+
+    pub fn is_admitted(&self, index: usize) -> bool {
+        let run = self.servers[index].run.as_ref();
+        run.and_then(|it| it.1.report())
+            .is_some_and(|it| it.is_admitted)
+    }
+
     /// Keeps every server from the manager for this long. The steward still reaches them.
     pub fn hold_heartbeats(&mut self, duration: Duration) {
         self.waiters

@@ -23,7 +23,8 @@ fn until_its_admission_a_server_only_serves_what_checks_itself() {
     rig.send_records();
     assert_eq!(rig.ask_with(0, HOLDER, append), Err(Refusal::NotAdmitted));
     assert_eq!(confirm(&mut rig), Err(Refusal::NotAdmitted));
-    rig.store(2, 1, &[0]);
+    let put = rig.seal(2, 1, 0).put(0, stonework_map::Epoch(1));
+    assert_eq!(rig.ask_with(0, HOLDER, put), Err(Refusal::NotAdmitted));
 
     rig.fence(OTHER);
     let (log, (_, absent)) = (LogId(1), rig.entry(5, EntryKind::Data, 0));

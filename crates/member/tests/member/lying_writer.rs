@@ -229,7 +229,7 @@ fn two_descriptors_of_one_segment_do_not_both_get_a_certificate() {
         for position in 0..code.data() {
             let put = first.put(position, Epoch(1));
             assert!(rig.ask_with(position, HOLDER, put).is_ok());
-            rig.restart(position);
+            rig.restart_admitted(position);
         }
         assert!(offer(&mut rig, &mut second).len() >= code.data());
         assert!(offer(&mut rig, &mut first).len() <= 2 * code.faults());

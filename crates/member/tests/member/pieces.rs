@@ -20,7 +20,7 @@ fn receipts_make_a_certificate_and_are_given_again() {
             .proves(&receipt, &rig.group, &rig.volume)
     );
 
-    rig.restart(0);
+    rig.restart_admitted(0);
     rig.servers[0].disk.rot(segment.id(), 1);
     assert_eq!(rig.store(1, 2, &ALL[..5]).certificate, segment.certificate);
     assert_eq!(rig.held(0, &segment), [0, 1]);

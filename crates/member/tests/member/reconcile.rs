@@ -368,7 +368,7 @@ fn any_history_leaves_exactly_the_parts_that_some_view_has_live() {
                     rig.unpin(id);
                     pins.remove(&id);
                 }
-                3 => rig.restart(0),
+                3 => rig.restart_admitted(0),
                 4 if let Some(&id) = present.keys().choose(&mut rng) => {
                     rig.servers[0].disk.rot(id, rng.random_range(0..2));
                 }

@@ -191,6 +191,12 @@ impl Rig {
         self.restart_on(server, self.servers[server].disk.after_crash(0));
     }
 
+    /// The same, and the new run is admitted to all that the last had.
+    pub fn restart_admitted(&mut self, server: usize) {
+        self.restart(server);
+        self.admit(server, 2, 1);
+    }
+
     pub fn restart_on(&mut self, server: usize, disk: Memory) {
         self.runs += 1;
         self.servers[server] = Server::start(server, disk, self.runs);

@@ -75,7 +75,7 @@ fn a_member_votes_once_for_each_commit_and_generation() {
     assert!(vote.is_ok());
 
     // Neither a start nor a record that decides nothing takes the voted catalog away.
-    rig.restart(0);
+    rig.restart_admitted(0);
     rig.publish(|_| {});
     assert_eq!(amend(&mut rig, &other, None), Err(Refusal::Conflict));
     assert_eq!(amend(&mut rig, &change, None), vote);

@@ -20,6 +20,16 @@ fn a_volume_whose_log_has_lost_two_disks_is_salvaged_with_consent() {
         fs::remove_dir_all(cluster.data_dir(name)).unwrap();
     }
     cluster.start(&["server-0", "server-1"]).unwrap();
+    eventually("the second disk is kept out", || {
+        let status = cluster.command("status").succeeds();
+        status.contains("`stonework server accept-disk server-")
+    });
+    eventually("both disks are accepted", || {
+        let accepted = cluster
+            .command("server accept-disk server-0 server-1")
+            .output();
+        accepted.unwrap().status.success()
+    });
     eventually("the command names the missing servers", || {
         let output = cluster.command("volume salvage vol0").output().unwrap();
         assert!(!output.status.success());

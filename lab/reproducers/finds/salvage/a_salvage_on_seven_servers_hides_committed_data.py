@@ -30,6 +30,7 @@ def play():
         for name in BLANK:
             c.kill(name)
         c.start_without_disks(BLANK)
+        c.accept_disks(BLANK)
 
         if IS_CONTROL:
             c.start("s5")

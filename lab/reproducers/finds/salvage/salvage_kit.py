@@ -89,7 +89,7 @@ class Site(Cluster):
         for name in names:
             os.rename(f"{self.d}/disk{name[1:]}", f"{self.d}/aside-{name}")
             self.start(name)
-        self.wait(lambda: set(names) <= set(self.servers_up()))
+        self.wait(lambda: all(f"{it} is back with an empty" in self.sh("status", check=False) for it in names))
 
     def put_disks_back(self, names):
         for name in names:

@@ -42,6 +42,7 @@ def case():
         for name in nodes:
             c.start(name)
         time.sleep(4)
+        c.accept_disks(servers(3))
 
         say("delete:", *c.run("volume", "delete", "web", "--purge", "--wait", 1))
         # The restore has found only a record without a name.

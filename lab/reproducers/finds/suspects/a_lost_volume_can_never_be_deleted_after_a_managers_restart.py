@@ -29,6 +29,7 @@ def case():
         for name in nodes:
             c.start(name)
         time.sleep(4)
+        c.accept_disks(servers(3))
 
         say("delete:", *c.run("volume", "delete", "v", "--purge", "--wait", 10))
         say("salvage:", *c.run("volume", "salvage", "v", "--force", timeout=10))

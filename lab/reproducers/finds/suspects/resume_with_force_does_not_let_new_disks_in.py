@@ -28,6 +28,7 @@ def case():
         time.sleep(3)
 
         say(c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key"))
+        c.run("server", "accept-disk", *servers(4))
         end = time.time() + 20
         while len(up := c.servers_up()) < 6 and time.time() < end:
             time.sleep(0.5)
