@@ -10,8 +10,8 @@
 
 **Cost.** In a cluster with no other servers, an attachment waits for the disks or their admission.
 
-**Open.** Up to 2f blank disks that can be rebuilt are admitted at once. If they then give way to the true ones, a log that was made meanwhile has lost those members. So keep blank disks once they are admitted.
+**What stayed open** until [4000](4000-a-group-signs-with-at-most-f-changed-disks.md). Up to 2f blank disks that can be rebuilt are admitted at once. If they then give way to the true ones, a log that was made meanwhile has lost those members. So keep blank disks once they are admitted.
 To keep them out for ten minutes too would leave every true replacement of two disks without redundancy for that long, and would only move the limit.
 
 **Tests.** `no_log_is_made_on_blank_disks_that_wait_for_admission`, and `lab/reproducers/finds/operator/a_reader_beside_unmounted_disks_closes_a_volume_for_good.py`.
-`a_volume_opens_after_two_blank_disks_have_given_way_to_the_true_ones` is expected to fail.
+`a_volume_opens_after_two_blank_disks_have_given_way_to_the_true_ones` failed until then.
