@@ -15,5 +15,5 @@ A server's capacity is an `Option`, so each user of it had to say what "unknown"
 
 **What stays open.** A liar that claims a little over half its disk still limits its groups (2210). A real write that it refuses gets the trash's space, since the other choice is ENOSPC.
 
-**Checked, and left.** `delete_temporary` goes by a snapshot's name. Both patterns need their exact hexadecimal digits, the manager refuses the temporary one to all but its own command, and tenants cannot use the back-ups'.
-An admin could type the latter, which `snap create` now refuses. It now also needs a credible write. The planner did take an unknown capacity for a full disk of size 0, and now has no claim for such a server.
+**Also checked.** `delete_temporary` goes by a snapshot's name. Both patterns need their exact hexadecimal digits, the manager refuses the temporary one to all but its own command, and tenants cannot use the back-ups'.
+An admin could type the latter (4056). It now also needs a credible write. The planner did take an unknown capacity for a full disk of size 0, and now has no claim for such a server.

@@ -37,10 +37,12 @@ pub(crate) async fn create_snapshot(
     Path(volume): Path<String>,
     Body(NewSnapshot { name }): Body<NewSnapshot>,
 ) -> Result<(StatusCode, Json<Snapshot>)> {
-    let request = AdminRequest::CreateSnapshot(SnapshotName {
+    let full_name = SnapshotName {
         volume: volume.clone(),
         snapshot: name.clone(),
-    });
+    };
+    full_name.check_is_not_reserved()?;
+    let request = AdminRequest::CreateSnapshot(full_name);
     let (status, id) = match caller.ask_until(request, Ok).await {
         Err(error) if error.is(RefusalKind::Exists) => (StatusCode::OK, None),
         outcome => {
@@ -89,6 +91,7 @@ pub(crate) async fn create_snapshot_set(
         volume: volume.clone(),
         snapshot: name.clone(),
     });
+    (names.clone()).try_for_each(|it| it.check_is_not_reserved())?;
     let request = AdminRequest::CreateSnapshotSet(names.collect());
     let (status, mut set) = match caller.ask_until(request, Ok).await {
         Err(error) if error.is_done_already() => (StatusCode::OK, None),

@@ -41,7 +41,7 @@ pub fn check_volume(name: &str) -> Result<(), Refusal> {
 /// The name here of a snapshot that another system has named. One that could not be used becomes its allowed
 /// characters and a hash of the whole, so that it is the same each time, and unlike any other.
 pub fn of_foreign_snapshot(name: &str) -> String {
-    if check("snapshot", name).is_ok() {
+    if check("snapshot", name).is_ok() && !crate::is_backup_snapshot_name(name) {
         return name.into();
     }
     let kept = name.replace(

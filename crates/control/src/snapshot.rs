@@ -34,6 +34,15 @@ impl SnapshotName {
         }
     }
 
+    /// Refuses a person or a platform the name of a back-up's snapshot, which the manager deletes when it needs the room.
+    pub fn check_is_not_reserved(&self) -> Result<(), Refusal> {
+        if !crate::is_backup_snapshot_name(&self.snapshot) {
+            return Ok(());
+        }
+        let message = "only a back-up may take a snapshot of such a name";
+        Err(Refusal::new(RefusalKind::Forbidden, message).hint("choose another name"))
+    }
+
     /// Says that the snapshot is pending.
     pub fn not_taken_yet(&self) -> Refusal {
         let message = format!("{self} is not taken yet: it waits for the volume's host or servers");

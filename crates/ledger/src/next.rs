@@ -209,6 +209,7 @@ pub fn pin(next: &mut Volume, id: PinId) -> &mut Pin {
         name: id.to_string(),
         taken_at_seconds: 0,
         restored_at: 0,
+        open_set: None,
         size_bytes: next.size_bytes,
         view: next.view.clone(),
     });

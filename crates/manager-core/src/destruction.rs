@@ -32,6 +32,8 @@ pub(crate) enum Proof {
     WriteNeedsRoom(VolumeId, PinId),
     /// A command has taken the snapshot for itself, and is gone.
     CommandIsGone(VolumeId, PinId),
+    /// A back-up has taken the snapshot, which inherits what its volume has since copied.
+    VolumeIsFlat(VolumeId, PinId),
 }
 
 pub(crate) fn destroy(registry: &mut Registry, proof: Proof) {
@@ -45,6 +47,7 @@ pub(crate) fn destroy(registry: &mut Registry, proof: Proof) {
         SetIsIncomplete(id, pin) => (id, Some(pin), "its set cannot be taken whole"),
         DisksHaveFilled(id, pin) => (id, Some(pin), "the disks have filled"),
         WriteNeedsRoom(id, pin) => (id, Some(pin), "its volume has no room for writes"),
+        VolumeIsFlat(id, pin) => (id, Some(pin), "its volume has been flattened"),
         CommandIsGone(id, pin) => (id, Some(pin), "the command that took it is gone"),
     };
     let entry = &registry.volumes[&id];

@@ -12,11 +12,15 @@
 //!
 //! An old copy of the state may have a set as open that was taken long ago, and whose snapshots have since been deleted
 //! one by one. So a snapshot goes with its set only if another's log has just shown that its pin was never made.
+//!
+//! A state from before the set does not have it at all. So each pin is made with an [`OpenSet`] as its *mark*, and is
+//! pending until a further record has taken that away, which happens only once all are made. A manager that finds a
+//! marked pin looks for the others. If one is missing and none has lost its mark, it deletes the marked ones.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use stonework_map::{PinId, VolumeId};
+use stonework_map::{OpenSet, PinId, VolumeId};
 use stonework_mutant::mutant;
 
 use crate::destruction::{Proof, destroy};
@@ -26,9 +30,15 @@ use crate::upkeep::Upkeep;
 /// Half of the time after which a Linux guest gives a request up.
 const MAX_PAUSE: Duration = Duration::from_secs(15);
 
-/// When this manager first saw each open set.
+/// A search for a set's pins looks at every volume.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
-pub(crate) struct SnapshotSets(BTreeMap<PinId, Instant>);
+pub(crate) struct SnapshotSets {
+    /// When this manager first saw each open set.
+    seen_at: BTreeMap<PinId, Instant>,
+    searched_at: Option<Instant>,
+}
 
 impl SnapshotSets {
     /// Returns whether a set has ended, so that its volumes may be opened.
@@ -40,7 +50,7 @@ impl SnapshotSets {
     ) -> bool {
         let mut has_ended = false;
         for (set, members) in registry.open_sets().clone() {
-            let is_late = now >= *self.0.entry(set).or_insert(now) + MAX_PAUSE;
+            let is_late = now >= *self.seen_at.entry(set).or_insert(now) + MAX_PAUSE;
             let (pending, others): (Vec<_>, Vec<_>) =
                 members.iter().partition(|&&it| registry.is_pending(it));
             let is_broken = !others.iter().all(|&it| is_taken(registry, it));
@@ -68,11 +78,42 @@ impl SnapshotSets {
             }
             if is_incomplete || unmade.is_empty() {
                 registry.close_set(set);
-                self.0.remove(&set);
+                if unmade.is_empty() && !is_broken {
+                    registry.note_whole_set(set);
+                }
+                self.seen_at.remove(&set);
                 has_ended = true;
             }
         }
+
+        let unexplained = registry.unexplained_sets();
+        if !unexplained.is_empty()
+            && self
+                .searched_at
+                .is_none_or(|it| it + SEARCH_INTERVAL <= now)
+        {
+            self.searched_at = Some(now);
+            unexplained.into_iter().for_each(|it| settle(registry, it));
+        }
         has_ended
+    }
+}
+
+/// Finishes or undoes a set of which only the marks of its pins tell.
+fn settle(registry: &mut Registry, set: OpenSet) {
+    let volumes = registry.kept_volumes().iter();
+    let pins = volumes.flat_map(|&id| registry.volume(id).snapshots().map(move |pin| (id, pin)));
+    let members = Vec::from_iter(pins.filter(|(_, pin)| set.contains(pin.id)));
+    let has_unmarked = members.iter().any(|(_, pin)| pin.open_set.is_none());
+    let mut members = Vec::from_iter(members.into_iter().map(|(id, pin)| (id, pin.id)));
+    members.retain(|&it| is_taken(registry, it));
+
+    if has_unmarked || members.len() == usize::from(set.count) || mutant!(takes_half_a_set) {
+        registry.note_whole_set(set.first);
+    } else if registry.is_current() && registry.unchecked().is_empty() {
+        for (id, pin) in members {
+            destroy(registry, Proof::SetIsIncomplete(id, pin));
+        }
     }
 }
 

@@ -44,7 +44,7 @@ pub use ids::{
 };
 pub use limits::{Burst, Limits};
 pub use petition::{Afterwards, Commit, Declined, Loan, Petition, VotedCatalog};
-pub use pin::{Pin, Pinned};
+pub use pin::{OpenSet, Pin, Pinned};
 pub use repair::Repair;
 pub use runs::Runs;
 pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};

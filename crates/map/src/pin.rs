@@ -19,6 +19,25 @@ pub struct Pin {
     pub view: View,
     /// The last commit that rolled the volume back to this one, or 0.
     pub restored_at: u64,
+    /// Set until every snapshot of the pin's set is known to be made. Nobody is told that it is taken before that.
+    #[borsh(skip)]
+    pub open_set: Option<OpenSet>,
+}
+
+/// The snapshots that one command takes of several volumes. Their ids follow each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OpenSet {
+    /// The lowest id.
+    pub first: PinId,
+    /// How many there are.
+    pub count: u8,
+}
+
+impl OpenSet {
+    /// Whether this pin is one of them.
+    pub fn contains(self, id: PinId) -> bool {
+        (id.0.checked_sub(self.first.0)).is_some_and(|index| index < self.count.into())
+    }
 }
 
 impl Pin {

@@ -19,7 +19,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Reseating, Volume, WrappedKey};
+use crate::{OpenSet, Reseating, Volume, WrappedKey};
 
 /// The first version has a `bool` in the place of the flags, and so refuses any other bit.
 const IS_DELETED: u8 = 1;
@@ -31,6 +31,8 @@ enum Addition {
     Keys(Vec<WrappedKey>),
     Reseating(Reseating),
     TrashedAt(u64),
+    /// By the pins' positions. Since format 12.
+    OpenSets(Vec<(u32, OpenSet)>),
 }
 
 impl Addition {
@@ -40,7 +42,14 @@ impl Addition {
         let reseating = (volume.log.reseating != Reseating::default())
             .then(|| Self::Reseating(volume.log.reseating.clone()));
         let trashed = volume.trashed_at_seconds.map(Self::TrashedAt);
-        [keys, reseating, trashed].into_iter().flatten().collect()
+        let open = (0..)
+            .zip(&volume.pins)
+            .filter_map(|(at, pin)| Some((at, pin.open_set?)));
+        let open = Some(Vec::from_iter(open)).filter(|it| !it.is_empty());
+        [keys, reseating, trashed, open.map(Self::OpenSets)]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// The addition may be a liar's.
@@ -49,6 +58,13 @@ impl Addition {
             Self::Keys(keys) => volume.keys = keys,
             Self::Reseating(reseating) => volume.log.reseating = reseating,
             Self::TrashedAt(seconds) => volume.trashed_at_seconds = Some(seconds),
+            Self::OpenSets(sets) => {
+                for (at, set) in sets {
+                    if let Some(pin) = volume.pins.get_mut(at as usize) {
+                        pin.open_set = Some(set);
+                    }
+                }
+            }
         }
     }
 }

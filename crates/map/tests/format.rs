@@ -89,6 +89,24 @@ fn the_bytes_of_a_record_in_the_trash_stay_as_they_are() {
     assert!(bytes[..bytes.len() - 64].ends_with(&[1, 0, 0, 0, 2, 7, 0, 0, 0, 0, 0, 0, 0]));
 }
 
+#[test]
+fn the_bytes_of_a_record_with_an_open_set_stay_as_they_are() {
+    let mut volume = plain();
+    let (first, count) = (stonework_map::PinId(7), 2);
+    volume.pins = vec![Default::default(); 2];
+    volume.pins[1].open_set = Some(stonework_map::OpenSet { first, count });
+    let mut bytes = borsh::to_vec(&volume).unwrap();
+    assert_eq!(borsh::from_slice::<Volume>(&bytes).unwrap(), volume);
+    let addition = [
+        1, 0, 0, 0, 3, 1, 0, 0, 0, 1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 2,
+    ];
+    assert!(bytes.ends_with(&addition));
+
+    let position = bytes.len() - 13;
+    bytes[position] = 2;
+    assert!(borsh::from_slice::<Volume>(&bytes).is_err());
+}
+
 /// A liar can raise its seat's number into a later term by restarting often enough.
 #[test]
 fn no_seat_raises_its_logs_term() {

@@ -2,13 +2,12 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::units::parse_seconds;
 use stonework_control::{
-    Cause, Error, ManagerClient, Refusal, RefusalKind, Size, SnapshotName, SnapshotState,
-    SnapshotView, is_backup_snapshot_name,
+    Cause, Error, ManagerClient, Size, SnapshotName, SnapshotState, SnapshotView,
 };
 
 use crate::admin::Admin;
@@ -106,15 +105,7 @@ fn create(
     wait: u64,
 ) -> Result<()> {
     for name in names {
-        // The manager deletes such a snapshot when it needs the room.
-        ensure!(
-            !is_backup_snapshot_name(&name.snapshot),
-            Refusal::new(
-                RefusalKind::Invalid,
-                format!("{name} is named like a back-up's snapshot")
-            )
-            .hint("choose another name")
-        );
+        name.check_is_not_reserved()?;
         let volume = manager.show_volume(&name.volume)?;
         manager.keep_also_to(&volume);
     }

@@ -1,6 +1,6 @@
 //! `stonework tenant` and `stonework api-token`: who may call the HTTP API, and for what.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use stonework_control::{
@@ -105,23 +105,21 @@ pub fn run(Arguments { command, admin }: Arguments<TenantCommand>) -> Result<()>
             hosts,
             limits,
         } => {
-            let old = match (manager.show_tenant(&name), quota) {
-                (Ok(tenant), _) => tenant.allowance,
-                (Err(error), _) if error.refusal() != Some(RefusalKind::NotFound) => bail!(error),
-                (_, Some(quota)) => Allowance::new(quota.0),
-                (_, None) => bail!(
-                    Refusal::new(RefusalKind::Invalid, "a new tenant needs a quota")
-                        .hint("give one, as in --quota 2T")
-                ),
-            };
-            let allowance = Allowance {
-                quota_bytes: quota.map_or(old.quota_bytes, |it| it.0),
-                max_volumes: max_volumes.unwrap_or(old.max_volumes),
-                changes_per_minute: changes_per_minute.unwrap_or(old.changes_per_minute),
-                limits: limits.over(old.limits),
-                hosts: hosts.unwrap_or(old.hosts),
-            };
-            manager.set_tenant(&name, allowance)?;
+            manager.change_tenant(&name, |old| {
+                let old = old
+                    .or(quota.map(|it| Allowance::new(it.0)))
+                    .ok_or_else(|| {
+                        Refusal::new(RefusalKind::Invalid, "a new tenant needs a quota")
+                            .hint("give one, as in --quota 2T")
+                    })?;
+                Ok(Allowance {
+                    quota_bytes: quota.map_or(old.quota_bytes, |it| it.0),
+                    max_volumes: max_volumes.unwrap_or(old.max_volumes),
+                    changes_per_minute: changes_per_minute.unwrap_or(old.changes_per_minute),
+                    limits: limits.over(old.limits),
+                    hosts: hosts.unwrap_or(old.hosts),
+                })
+            })?;
             admin.print(&manager.show_tenant(&name)?, |it| {
                 show_tenants(std::slice::from_ref(it))
             })

@@ -313,9 +313,7 @@ pub fn run(Arguments { mut command, admin }: Arguments) -> Result<()> {
             admin.print(&volume, |it| say!("{name} is now {}", Size(it.size_bytes)))
         }
         Command::Limit { name, limits } => {
-            let volume = manager.show_volume(&name)?;
-            manager.keep_to(&volume);
-            let volume = manager.limit_volume(&name, limits.over(volume.limits))?;
+            let volume = manager.change_limits(&name, |old| limits.over(old))?;
             await_settings(&mut manager, &volume)?;
             admin.print(&volume, |volume| {
                 say!("{name}: {}", limits::describe(volume))

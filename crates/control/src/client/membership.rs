@@ -7,8 +7,8 @@ use stonework_map::PublicKey;
 use super::{Error, ManagerClient, all_pages, reply};
 use crate::message::{AdminRequest, BadMessage, Reply, Request};
 use crate::{
-    Allowance, ApiSecret, ApiTokenView, Invitation, Joined, NodeView, Purpose, Role, Scope,
-    ServerView, TenancyRequest, TenantView, Token, TokenSecret,
+    Allowance, ApiSecret, ApiTokenView, Invitation, Joined, NodeView, Purpose, Refusal,
+    RefusalKind, Role, Scope, ServerView, TenancyRequest, TenantView, Token, TokenSecret,
 };
 
 /// For admins: nodes.
@@ -211,9 +211,20 @@ impl ManagerClient {
 /// For admins: tenants and API tokens.
 impl ManagerClient {
     /// Creates a tenant, or replaces its allowance. Volumes that it has already stay as they are.
-    pub fn set_tenant(&mut self, name: &str, allowance: Allowance) -> Result<(), Error> {
-        let name = name.into();
-        self.admin(TenancyRequest::SetTenant { name, allowance }.into())
+    /// `change` gets the present allowance, if there is one. The call is refused if another admin changes that meanwhile.
+    pub fn change_tenant(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(Option<Allowance>) -> Result<Allowance, Refusal>,
+    ) -> Result<(), Error> {
+        let stamp = self.stamp()?;
+        let old = match self.show_tenant(name) {
+            Err(error) if error.refusal() == Some(RefusalKind::NotFound) => None,
+            shown => Some(shown?.allowance),
+        };
+        let (name, allowance) = (name.into(), change(old)?);
+        let request = TenancyRequest::SetTenant { name, allowance }.into();
+        self.call(&Request::Once(stamp, request), Duration::ZERO)
             .map(drop)
     }
 

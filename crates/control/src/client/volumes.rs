@@ -202,6 +202,24 @@ impl ManagerClient {
         )
     }
 
+    /// The same, with limits that follow from the present ones. It is refused if another admin changes the volume
+    /// meanwhile.
+    pub fn change_limits(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(Limits) -> Limits,
+    ) -> Result<VolumeView, Error> {
+        let stamp = self.stamp()?;
+        let request = AdminRequest::LimitVolume {
+            name: name.into(),
+            limits: change(self.show_volume(name)?.limits),
+        };
+        reply!(
+            self.call(&Request::Once(stamp, request), Duration::ZERO),
+            Volume
+        )
+    }
+
     /// Begins to put a volume into the trash, and returns its id. One that is attached takes
     /// `force`. Until [`Self::check_deletion`] succeeds, hosts may still use the volume, and a loss of
     /// the manager's database may bring it back.

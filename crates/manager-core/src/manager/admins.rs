@@ -70,6 +70,9 @@ impl Manager {
 
         let mut targets = idempotency::targets(&self.registry, &request);
         idempotency::check_not_overtaken(&self.registry, stamp, &targets)?;
+        if let AdminRequest::CloneVolume { volume, .. } = &request {
+            clones::check_source_is_same(&self.registry, stamp, volume)?;
+        }
         if let AdminRequest::Resume { .. } = request {
             idempotency::check_may_resume(&self.registry, stamp)?;
         }

@@ -280,7 +280,7 @@ impl Plan<'_> {
     }
 
     /// Gives the seat of a dead or overdue joiner back to the former member, from which the shard can move again.
-    /// A former member goes instead only if it has no copy to lose: it was removed and is down, or was itself given
+    /// A former member goes instead only if it has no copy to lose: it was given up and is down, or was itself given
     /// up as a joiner, or is the joiner under an old key.
     fn give_up_joiner(&mut self, loads: &mut Loads, id: GroupId) {
         let group = self.registry.group(id).clone();
@@ -292,7 +292,7 @@ impl Plan<'_> {
         let is_off = !is_removed(joiner) && !self.liveness[joiner].is_up();
         let has_copy = former != joiner
             && !is_reinstating(&group)
-            && (self.liveness.is_probably_up(former) || !is_removed(former));
+            && (self.liveness.is_probably_up(former) || !self.may_lose_copy(former));
         if is_off && self.is_dead(joiner) && is_reinstating(&group) {
             self.try_dismiss_former(id);
             return;
@@ -479,10 +479,18 @@ impl Plan<'_> {
     /// parts if it came back, so the others must have enough.
     fn is_expendable(&self, group: &Group, member: ServerId) -> bool {
         let whole = members(group).filter(|&it| self.liveness.is_whole(self.registry, it, group));
-        self.registry.servers[&member].intent == Intent::Abandon
+        self.may_lose_copy(member)
             && !self.liveness.is_probably_up(member)
             && whole.count() >= group.code.data()
             && group.abandoned.len() < Group::MAX_ABANDONED
+    }
+
+    /// A server that is only revoked, by an admin or by a recovery, may return with a new key. It may then have the
+    /// last column that an uncommitted write needs, which no report tells.
+    fn may_lose_copy(&self, server: ServerId) -> bool {
+        let entry = &self.registry.servers[&server];
+        entry.is_given_up
+            || entry.intent == Intent::Abandon && stonework_mutant::mutant!(revoked_is_given_up)
     }
 
     /// `None` if the move must only wait for others, or for space that is on its way.

@@ -6,6 +6,7 @@ use stonework_control::{BackupNews, LastBackup, is_backup_snapshot_name};
 use stonework_map::{PinId, VolumeId};
 
 use super::Registry;
+use crate::destruction::{Proof, destroy};
 
 const MAX_FAILURE_CHARS: usize = 400;
 
@@ -71,12 +72,7 @@ impl Registry {
             .filter(|it| it.view.inherits && is_backup_snapshot_name(&it.name))
             .filter(|it| !entry.deleted_snapshots.contains(&it.id));
         for id in Vec::from_iter(inheriting.map(|it| it.id)) {
-            let snapshot = self.subject_name(volume, Some(id));
-            tracing::info!(
-                snapshot,
-                "deleting a back-up's snapshot, since its volume has been flattened"
-            );
-            self.want_snapshot_deleted(volume, id);
+            destroy(self, Proof::VolumeIsFlat(volume, id));
         }
     }
 

@@ -282,6 +282,7 @@ fn volume() -> Volume {
         mark: mark(18),
         pins: vec![Pin {
             restored_at: 36,
+            open_set: None,
             id: PinId(19),
             name: "s".into(),
             taken_at_seconds: 31,

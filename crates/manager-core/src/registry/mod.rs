@@ -136,6 +136,9 @@ pub struct Registry {
     loan_demands: BTreeMap<VolumeId, stonework_map::LoanDemand>,
     /// The members of each [set of snapshots](crate::snapshot_sets) that is being taken.
     open_sets: BTreeMap<PinId, Vec<(VolumeId, PinId)>>,
+    /// The volumes that have a snapshot with the mark of such a set, and the sets among those that are whole.
+    with_marks: BTreeSet<VolumeId>,
+    whole_sets: BTreeSet<PinId>,
     /// The revisions that the readers of snapshots must have before a server is removed.
     awaited_revisions: BTreeMap<VolumeId, u64>,
     /// How many volumes inherit from each pin, if any do.
@@ -220,6 +223,8 @@ impl Registry {
             loan_demands: BTreeMap::new(),
             entropy: [0; 32],
             open_sets: BTreeMap::new(),
+            with_marks: BTreeSet::new(),
+            whole_sets: BTreeSet::new(),
             awaited_revisions: BTreeMap::new(),
             heir_counts: BTreeMap::new(),
             tenants_heirs: BTreeMap::new(),

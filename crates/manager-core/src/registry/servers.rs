@@ -245,6 +245,10 @@ impl Registry {
 
         if old == unusable_key(server) {
             self.principals.remove(&old);
+            // No revocation tells an old copy of the state that the server is back.
+            if self.is_current() {
+                self.note_ended_consent(&format!("the revocation of {name}"));
+            }
         } else {
             self.retire_key(old, &name, Some(server));
         }

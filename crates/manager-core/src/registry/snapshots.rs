@@ -23,6 +23,7 @@ impl Registry {
         let pin = self
             .volume(volume)
             .snapshot(id.ok_or_else(|| names::no_snapshot(name))?);
+        let pin = pin.filter(|it| it.open_set.is_none());
         Ok((volume, pin.ok_or_else(|| name.not_taken_yet())?))
     }
 
@@ -200,7 +201,7 @@ impl Registry {
         let taken = Vec::from_iter(entry.demanded_pins().filter(|_| is_committed));
         let is_due = !taken.is_empty()
             || !entry.deleted_snapshots.is_empty()
-            || volume.pins.iter().any(is_dropped);
+            || (volume.pins.iter()).any(|it| is_dropped(it) || self.may_lose_mark(id, it));
         if !is_due || volume.is_deleted {
             return None;
         }
@@ -208,6 +209,11 @@ impl Registry {
         let mut next = next::copy(volume);
         let deleted = (next.pins.iter_mut()).filter(|it| noticed.contains(&it.id));
         deleted.for_each(|pin| pin.name.clear());
+        for pin in &mut next.pins {
+            if pin.name.is_empty() || self.may_lose_mark(id, pin) {
+                pin.open_set = None;
+            }
+        }
         next::unpin(&mut next, is_dropped);
         taken
             .into_iter()
@@ -216,11 +222,12 @@ impl Registry {
         Some(next)
     }
 
-    /// Gives the pins that a record adds their names and times.
+    /// Gives the pins that a record adds their names, times and marks.
     pub(crate) fn name_snapshots(&self, next: &mut Volume) {
         for wanted in &self.volumes[&next.id].wanted_snapshots {
             if let Some(pin) = next.pins.iter_mut().rfind(|pin| pin.id == wanted.id) {
                 (pin.name, pin.taken_at_seconds) = (wanted.name.clone(), wanted.asked_at_seconds);
+                pin.open_set = self.mark_for((next.id, wanted.id));
             }
         }
     }

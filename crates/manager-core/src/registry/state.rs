@@ -153,7 +153,7 @@ pub(crate) struct ServerEntry {
     pub(crate) intent: Intent,
     /// An admin has removed it by force, and so lets closes do without what it has stored.
     pub(crate) is_given_up: bool,
-    /// A recovery has revoked it, since it knew only a retired key. The server may yet show a newer one.
+    /// A recovery knows only a retired key of it. The server may yet show a newer one.
     pub(crate) awaits_key: bool,
     /// When its [maintenance](crate::requests::maintenance) ends, in seconds since 1970.
     pub(crate) maintenance_until: Option<u64>,
@@ -873,15 +873,16 @@ impl State {
     }
 
     /// Any consent to do without a server may have been withdrawn since this state was copied. A removal goes on
-    /// as a drain, which loses nothing, unless the server's key is refused already.
+    /// as a drain, which loses nothing, unless the server is revoked. That one may have got a new key since.
     fn void_consents(&mut self) {
         mutant!(consent_outlasts_restore => return);
         let leavers = (self.servers.iter()).filter(|(_, it)| it.intent == Intent::Abandon);
         for id in Vec::from_iter(leavers.map(|(&id, _)| id)) {
             let entry = self.servers.edit(&id);
             entry.is_given_up = false;
-            if entry.key != unusable_key(id) {
-                entry.intent = Intent::Drain;
+            match entry.key == unusable_key(id) {
+                true => entry.awaits_key = true,
+                false => entry.intent = Intent::Drain,
             }
         }
         let salvaged = (self.volumes.iter()).filter(|(_, it)| it.salvaged_log.is_some());

@@ -380,6 +380,7 @@ impl Registry {
 
     pub(super) fn index_volume(&mut self, id: VolumeId) {
         self.index_heir(id);
+        self.index_marks(id);
         self.index_temporary_snapshots(id);
         let entry = &self.state.volumes[&id];
         let volume: &Volume = &entry.record;

@@ -1,6 +1,6 @@
 //! Cloning a snapshot, flattening a clone, and rolling a volume back.
 
-use stonework_control::message::{AdminRequest, Response};
+use stonework_control::message::{AdminRequest, Response, Stamp};
 use stonework_control::{Cause, Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
 use stonework_ledger::next;
 use stonework_map::{Ancestry, Volume, VolumeId};
@@ -13,7 +13,7 @@ use crate::logs::LogPlacer;
 use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
-use crate::registry::{Registry, log_members};
+use crate::registry::{Registry, Target, log_members};
 use crate::status::parent_of;
 
 pub(crate) fn create(
@@ -92,6 +92,32 @@ pub(crate) fn create(
     registry.create_volume(name, Volume { limits, ..first });
     lineage::handle_new_clone(registry, id);
     Ok(id)
+}
+
+/// Refuses a clone whose source's name has meant another volume since its sender looked. The source is no target of
+/// the request, or clones of one snapshot would overtake each other.
+pub(crate) fn check_source_is_same(
+    registry: &Registry,
+    stamp: Stamp,
+    source: &str,
+) -> Result<(), Refusal> {
+    let (name, id) = (
+        Target::Volume(source.into()),
+        registry.find_volume(source).ok(),
+    );
+    let means_other = |targets: &[Target]| {
+        let has_id = targets.iter().any(|it| matches!(it, Target::Id(_)));
+        has_id
+            && targets.contains(&name)
+            && id.is_some_and(|id| !targets.contains(&Target::Id(id.0)))
+    };
+    let mut changes = registry.idempotency_keys.range(stamp.seen_changes..);
+    if !changes.any(|(_, it)| means_other(&it.targets)) {
+        return Ok(());
+    }
+    let message =
+        format!("another volume has been named {source} meanwhile, so nothing was cloned");
+    Err(Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework volume list`"))
 }
 
 /// Whether the answer about a new clone must wait until [enough servers](Registry::may_have_heirs)

@@ -181,8 +181,8 @@ fn heirs_of_unneeded_pins(registry: &Registry, id: VolumeId) -> Vec<Vec<VolumeId
     Vec::from_iter(unneeded.map(|it| heirs.remove(&it.id).unwrap_or_default()))
 }
 
-/// Whether a flattening ends the clone's need of its ancestors. A pin of its own would go on inheriting, but the next
-/// back-up replaces the one that the last has left.
+/// Whether a flattening ends the clone's need of its ancestors. A pin of its own would go on inheriting, but a back-up's
+/// is deleted when the flattening ends.
 fn can_leave(registry: &Registry, heir: VolumeId) -> bool {
     let mut pins = registry.volume(heir).pins.iter();
     pins.all(|it| !it.view.inherits || is_backup_snapshot_name(&it.name))

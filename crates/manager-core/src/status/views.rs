@@ -128,8 +128,8 @@ impl Views<'_> {
                 id,
                 state: match pin {
                     _ if entry.deleted_snapshots.contains(&id) => SnapshotState::Deleting,
-                    Some(_) => SnapshotState::Ready,
-                    None => SnapshotState::Pending,
+                    Some(pin) if pin.open_set.is_none() => SnapshotState::Ready,
+                    _ => SnapshotState::Pending,
                 },
                 size_bytes: pin.map_or(entry.size_bytes, |it| it.size_bytes),
                 taken_at_seconds,

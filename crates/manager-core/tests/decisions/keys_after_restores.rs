@@ -1,7 +1,7 @@
 //! Keys that were changed or removed after a back-up, in whatever order their owners call the restored manager.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
-use stonework_control::{Attachment, RefusalKind, Role};
+use stonework_control::{Attachment, HeartbeatReport, RefusalKind, Role, SignedRecord};
 
 use crate::world::*;
 
@@ -107,6 +107,88 @@ fn a_restore_ends_after_a_rotation_of_all_keys() {
     world.run_until(|world| world.resume(false).is_ok());
     world.wait_ok();
     assert_eq!(world.read(A, "v", 0), Ok(1));
+}
+
+fn come_back_with_a_new_key(world: &mut World, index: usize) {
+    let new = format!("s{index} again");
+    world.kill(index);
+    change_key(world, &format!("s{index}"), &new);
+    world.servers[index].key = key(&new);
+    world.start(index);
+    world.run(SECOND);
+}
+
+#[test]
+fn a_server_that_has_returned_from_its_revocation_is_not_revoked_again() {
+    for provenance in [Provenance::Backup, Provenance::Snapshot] {
+        let mut world = World::with_volume(6);
+        let (who, force) = ("s0".into(), false);
+        world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        world.run(5 * SECOND);
+        let backup = world.manager.copy();
+        come_back_with_a_new_key(&mut world, 0);
+        world.admin(crate::membership::cancel(0)).unwrap();
+        world.wait_ok();
+
+        world.start_manager_on(backup, provenance);
+        world.run(20 * SECOND);
+        world.resume(false).unwrap();
+        assert_eq!(name_of(&mut world, 0).unwrap(), "s0");
+        world.wait_ok();
+    }
+}
+
+#[test]
+fn a_server_that_is_only_revoked_keeps_the_last_column_of_a_write() {
+    for is_by_recovery in [false, true] {
+        let mut world = World::with_volume(6);
+        let backup = world.manager.copy();
+        if is_by_recovery {
+            come_back_with_a_new_key(&mut world, 1);
+            world.wait_ok();
+        }
+        world.commit(A, "v");
+        world.wait_ok();
+        world.servers[2].is_deaf = true;
+        world.write(A, "v", MIB, MIB, 2).unwrap();
+        world.kill_host(A);
+        (0..2).for_each(|index| world.kill(index));
+        world.servers[2].is_deaf = false;
+
+        if is_by_recovery {
+            // A group's record gives a new key only once the old one is known as revoked.
+            let groups = world.manager.groups().map(|it| it.signed().clone());
+            let report = HeartbeatReport {
+                shown: groups.map(SignedRecord::Group).collect(),
+                ..Default::default()
+            };
+            world.start_manager_on(backup, Provenance::Backup);
+            _ = world.call("s0", Request::Heartbeat(report.into()));
+            world.run_until(|world| world.resume(true).is_ok());
+        }
+        world.add_server("rack-0");
+        world.admin(crate::membership::remove(0, true)).unwrap();
+        world.run(10 * SECOND);
+        world.add_server("rack-1");
+        if !is_by_recovery {
+            let (who, force) = ("s1".into(), true);
+            world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        }
+        world.run(2 * GRACE);
+
+        match is_by_recovery {
+            true => world.start(1),
+            false => come_back_with_a_new_key(&mut world, 1),
+        }
+        world.run_until(|it| it.attach(B, "v", true).is_ok());
+        world.start_holder(B, "v");
+        world.run(2 * GRACE);
+        assert!(
+            !world.record("v").log.is_fenced,
+            "a promise is broken: Lost: no close finds the write, since a sound member was dropped"
+        );
+        assert_eq!(world.read(B, "v", MIB), Ok(2));
+    }
 }
 
 fn find(world: &mut World, caller: &str, volume: &str) -> Attachment {

@@ -89,3 +89,25 @@ fn a_name_that_the_fewest_servers_have_confirmed_outlasts_a_restore_and_the_loss
     world.run_until(|world| world.resume(true).is_ok());
     assert_eq!(world.view("w").id, id);
 }
+
+#[test]
+fn a_late_clone_is_not_made_of_the_volume_that_has_got_its_sources_name() {
+    let mut world = World::with_volume(6);
+    world.create("w", MIB).unwrap();
+    ["v@s", "w@s"].iter().for_each(|it| _ = world.snap(it));
+    let [first, second, late] = ["first", "second", "late"].map(|name| {
+        world.stamped(AdminRequest::CloneVolume {
+            volume: "v".into(),
+            snapshot: "s".into(),
+            name: name.into(),
+            placement: Default::default(),
+        })
+    });
+    world.call("manager", first).unwrap();
+    world.detach("v");
+    world.call("manager", second).unwrap();
+    for (old, new) in [("v", "spare"), ("w", "v")] {
+        rename(&mut world, old, new).unwrap();
+    }
+    assert_eq!(world.call("manager", late), Err(RefusalKind::Overtaken));
+}

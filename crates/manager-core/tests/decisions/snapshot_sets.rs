@@ -45,7 +45,7 @@ fn no_volume_of_a_set_is_written_until_all_are_pinned_even_across_a_restart() {
             .iter()
             .for_each(|&it| world.servers[it].is_deaf = true);
         world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
-        world.await_snapshots("v");
+        world.run_until(|it| !it.record("v").pins.is_empty());
         world.run(SECOND);
         let later = world.request(A, "v", write(2));
         world.run(SECOND);
@@ -196,4 +196,46 @@ fn a_set_that_is_pending_does_not_pass_for_done() {
     world.run(SECOND);
     let repeated = world.admin(set_of(&["v@s", "w@s"]));
     assert_eq!(repeated, Err(RefusalKind::Unconfirmed));
+}
+
+#[test]
+fn a_manager_that_is_lost_at_any_step_of_a_set_leaves_all_of_it_or_nothing() {
+    let marks = |world: &mut World, name| {
+        let record = world.manager.records().find(|it| it.name == name).unwrap();
+        Vec::from_iter(record.snapshots().map(|it| it.open_set.is_some()))
+    };
+    let steps: [(&[bool], &[bool]); 3] = [(&[true], &[]), (&[true], &[true]), (&[false], &[true])];
+    for provenance in [Provenance::Backup, Provenance::Snapshot] {
+        for (vs, ws) in steps {
+            let (mut world, only_ws) = world_with_two();
+            let copy = world.manager.copy();
+            for (index, server) in world.servers.iter_mut().enumerate() {
+                server.disk_delay = SECOND / if only_ws.contains(&index) { 4 } else { 20 };
+            }
+            world.post("manager", Request::Admin(set_of(&["v@s", "w@s"])));
+            world.run_until(|it| marks(it, "v") == vs && marks(it, "w") == ws);
+
+            world.start_manager_on(copy, provenance);
+            world.run(30 * SECOND);
+            world.resume(false).unwrap();
+            world.run(30 * SECOND);
+            let found = [world.snapshots("v"), world.snapshots("w")];
+            let whole = Vec::from_iter(ws.iter().map(|_| ("s".into(), SnapshotState::Ready)));
+            assert!(
+                found == [whole.clone(), whole],
+                "a promise is broken: Wrong: a set has left {found:?}"
+            );
+            world.write(A, "v", 0, BLOCK, 2).unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_snapshot_of_a_set_can_be_used_before_all_are_made() {
+    let (mut world, only_ws) = world_with_two();
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = true);
+    world.admin(set_of(&["v@s", "w@s"])).unwrap();
+    world.run_until(|it| !it.record("v").pins.is_empty());
+    assert_eq!(world.snapshots("v"), [("s".into(), SnapshotState::Pending)]);
+    assert_eq!(clone(&mut world, "v@s", "c"), Err(RefusalKind::Unconfirmed));
 }

@@ -302,6 +302,34 @@ fn a_question_is_about_one_volume_and_one_snapshot() {
 }
 
 #[test]
+fn the_name_of_a_back_ups_snapshot_is_given_to_no_other() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let name = "for-backup-2027011020300000";
+    (cluster.command(&format!("snap create vol0@{name}"))).fails_with("only a back-up");
+    let imported = stonework_control::name::of_foreign_snapshot(name);
+    (cluster.command(&format!("snap create vol0@{imported}"))).succeeds();
+}
+
+#[test]
+fn a_change_that_rests_on_an_old_look_undoes_no_other() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let run = |words: &str| drop(cluster.command(words).succeeds());
+    let mut admin = cluster.admin().unwrap();
+    let limited = admin.change_limits("vol0", |old| {
+        run("volume limit vol0 --read-iops 1000");
+        old
+    });
+    assert_eq!(limited.unwrap_err().code(), "overtaken");
+
+    run("tenant set t --quota 1G");
+    let allowed = admin.change_tenant("t", |old| {
+        run("tenant set t --max-volumes 5");
+        Ok(old.unwrap())
+    });
+    assert_eq!(allowed.unwrap_err().code(), "overtaken");
+}
+
+#[test]
 fn a_configuration_file_is_checked_without_a_restart_and_may_have_units() {
     let cluster = TestCluster::up("--servers 6 --size 64M");
     for node in cluster.nodes() {
