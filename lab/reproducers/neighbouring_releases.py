@@ -131,6 +131,7 @@ def check_switch_is_final(c: MixedCluster) -> None:
 
     c.restart("g1", LAST)
     c.wait(lambda: any("runs on g1" in it for it in c.ask(THIS, "status")["reasons"]))
+    c.wait(lambda: "own-1" in (status := c.ask(THIS, "status"))["volumes_affected"] and status["health"] == "unavailable", 120)
     assert "mismatched" in c.run(THIS, "node", "list").stdout
     assert "the releases do not match" in c.log("manager")
     c.wait(lambda: "the releases do not match" in c.log("g1"))

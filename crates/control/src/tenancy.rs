@@ -9,6 +9,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use stonework_base::since_12;
 use stonework_map::Limits;
 
 use crate::message::AdminRequest;
@@ -155,6 +156,12 @@ pub struct ImageView {
     pub size_bytes: u64,
     /// Since 1970.
     pub taken_at_seconds: u64,
+    /// Whether clones must wait for the copy from which they will inherit.
+    #[borsh(
+        serialize_with = "since_12::write",
+        deserialize_with = "since_12::read"
+    )]
+    pub is_being_copied: bool,
 }
 
 /// Some of the volumes. The default is all of them.

@@ -24,6 +24,8 @@ pub(crate) enum Proof {
     TenantKeepsTooMany(VolumeId),
     /// The deleted clone keeps a pin of its own tenant's volume, which can have no more.
     PinIsNeeded(VolumeId),
+    /// The manager has made the volume to copy a public image, and has its pin, or the image is private again.
+    DraftIsNeedless(VolumeId),
     /// Nobody can have been told that the snapshot's set is taken.
     SetIsIncomplete(VolumeId, PinId),
     /// The snapshot is yet to be taken, and would leave its volume no room to trim.
@@ -44,6 +46,7 @@ pub(crate) fn destroy(registry: &mut Registry, proof: Proof) {
         SpaceIsNeeded(id) => (id, None, "its space is needed"),
         TenantKeepsTooMany(id) => (id, None, "its tenant may keep no more"),
         PinIsNeeded(id) => (id, None, "its parent can keep no more for clones"),
+        DraftIsNeedless(id) => (id, None, "the copy of a public image is done or called off"),
         SetIsIncomplete(id, pin) => (id, Some(pin), "its set cannot be taken whole"),
         DisksHaveFilled(id, pin) => (id, Some(pin), "the disks have filled"),
         WriteNeedsRoom(id, pin) => (id, Some(pin), "its volume has no room for writes"),
@@ -52,6 +55,10 @@ pub(crate) fn destroy(registry: &mut Registry, proof: Proof) {
     };
     let entry = &registry.volumes[&id];
     match pin {
+        None if matches!(proof, DraftIsNeedless(_)) && !entry.needs_relearning => {
+            audit!(INFO, volume = entry.name, reason, "deleted a volume");
+            registry.want_deletion(id);
+        }
         None if registry.is_purgeable(id) => crate::trash::purge(registry, id, reason),
         Some(pin) if !entry.needs_relearning || entry.record.snapshot(pin).is_none() => {
             audit!(

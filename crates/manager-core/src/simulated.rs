@@ -47,10 +47,19 @@ pub struct DatabaseCopy(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl DatabaseCopy {
     /// The same state, after a term of a release in which 2f+1 members sufficed for any proposal.
-    pub fn of_earlier_release(mut self, manager: PublicKey) -> Self {
+    pub fn of_earlier_release(self, manager: PublicKey) -> Self {
+        self.changed(manager, |state| state.meta.term.0 += 1)
+    }
+
+    /// The same state, if release 0.3.0 had made the tokens that tokens have asked for.
+    pub fn with_unlinked_tokens(self, manager: PublicKey) -> Self {
+        self.changed(manager, State::unlink_tokens)
+    }
+
+    fn changed(mut self, manager: PublicKey, change: impl FnOnce(&mut State)) -> Self {
         let rows = Vec::from_iter(self.0.clone());
         let mut state = State::load(&rows, manager).expect("the rows are a manager's own");
-        state.meta.term.0 += 1;
+        change(&mut state);
         for (key, value) in state.take_changes() {
             self.0.extend(value.map(|value| (key, value)));
         }

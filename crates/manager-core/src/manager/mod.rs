@@ -65,7 +65,8 @@ use crate::recovery::Recovery;
 use crate::registry::{Principal, Registry, State};
 use crate::releases::Releases;
 use crate::report_line::ReportLine;
-use crate::requests::{keys, maintenance};
+use crate::requests::clones::Placing;
+use crate::requests::{image_copies, keys, maintenance};
 use crate::rights::Rights;
 use crate::rows::Change;
 use crate::settings::Settings;
@@ -528,6 +529,12 @@ impl Manager {
                 .release(&self.registry, &self.liveness, server);
         }
         self.review_trash();
+        let placing = &mut Placing {
+            liveness: &self.liveness,
+            planner: &mut self.planner,
+            quotas: &self.quotas,
+        };
+        image_copies::review(&mut self.registry, placing, self.wall_clock.as_secs());
         self.records.unpark();
         self.upkeep.review_more(&self.registry, &self.liveness);
         if self.save_at <= now {

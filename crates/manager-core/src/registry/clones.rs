@@ -28,6 +28,7 @@ impl Registry {
         };
         let is_meant = |it: &Ancestor| key_of(it) == (volume, pin.id);
         self.heir_counts.contains_key(&(volume, pin.id)) && !mutant!(clone_without_pin)
+            || self.is_copy(volume, pin.id)
             || (self.strays.values()).any(|it| it.ancestors().iter().any(is_meant))
             || !pin.view.catalogs.iter().all(has_agreed)
     }

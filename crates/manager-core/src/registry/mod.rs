@@ -26,6 +26,7 @@ mod frozen;
 mod group_changes;
 mod group_volumes;
 mod groups;
+mod images;
 mod keys;
 mod namesakes;
 mod nodes;
@@ -59,6 +60,7 @@ pub(crate) use self::events::{Event, RecordRef};
 pub(crate) use self::format::FormatState;
 use self::group_changes::GroupChanges;
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
+pub(crate) use self::images::draft_name;
 pub(crate) use self::namesakes::provisional_node_name;
 pub(crate) use self::nodes::most_used;
 pub(crate) use self::state::{

@@ -679,6 +679,8 @@ pub struct State {
     pub(crate) snapshot_sets: Table<(VolumeId, PinId), PinId>,
     /// The snapshots that any tenant may clone.
     pub(crate) images: Table<(VolumeId, PinId), ()>,
+    /// The pin that has [each one's copy](crate::requests::image_copies). Earlier releases leave these rows alone.
+    pub(crate) image_copies: Table<(VolumeId, PinId), (VolumeId, PinId)>,
     /// Only of volumes that are not purged.
     pub(crate) backups: Table<VolumeId, super::backups::BackupNotes>,
     /// The groups whose records [may be old](super::frozen).
@@ -753,6 +755,7 @@ impl State {
             unlogged_acts: Table::load(UNLOGGED_ACTS, rows)?,
             origins: Table::load(b'O', rows)?,
             images: Table::load(b'P', rows)?,
+            image_copies: Table::load(b'C', rows)?,
             backups: Table::load(b'K', rows)?,
             snapshot_sets: Table::load(b'S', rows)?,
             frozen_groups: Table::load(b'F', rows)?,
@@ -781,6 +784,7 @@ impl State {
         self.unlogged_acts.take_changes(&mut changes);
         self.origins.take_changes(&mut changes);
         self.images.take_changes(&mut changes);
+        self.image_copies.take_changes(&mut changes);
         self.backups.take_changes(&mut changes);
         self.snapshot_sets.take_changes(&mut changes);
         self.frozen_groups.take_changes(&mut changes);

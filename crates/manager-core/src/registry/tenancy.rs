@@ -1,10 +1,43 @@
-//! The registry's tenants, API tokens and public images.
+//! The registry's tenants and API tokens.
 
-use stonework_control::{Allowance, Refusal, Selection, TENANT_SEPARATOR, tenant_of};
-use stonework_map::{Limits, PinId, VolumeId};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ApiTokenEntry, Registry, VolumeEntry};
+use stonework_control::{Allowance, Refusal, Scope, Selection, TENANT_SEPARATOR, tenant_of};
+use stonework_map::{Limits, VolumeId};
+use stonework_mutant::mutant;
+
+use super::{ApiTokenEntry, Registry, State};
 use crate::names;
+
+/// Begins the name under which a token acts, in the audit trail and as the maker of other tokens.
+const TOKEN_ACTOR: &str = "api-token:";
+
+impl ApiTokenEntry {
+    /// The name of the token that made this one, unless an admin's key did.
+    pub(crate) fn makers_name(&self) -> Option<&str> {
+        self.view.made_by.strip_prefix(TOKEN_ACTOR)
+    }
+
+    /// A token that has another's name may be of another admin.
+    pub(crate) fn is_made_by(&self, maker: &Self) -> bool {
+        self.makers_name() == Some(&maker.view.name)
+            && maker.view.scope == Scope::Admin
+            && maker.rests_on.iter().all(|key| self.rests_on.contains(key))
+    }
+}
+
+impl State {
+    /// Makes the tenants' tokens as release 0.3.0 has, for a simulation.
+    pub(crate) fn unlink_tokens(&mut self) {
+        let made = self
+            .api_tokens
+            .iter()
+            .filter(|(_, it)| it.makers_name().is_some());
+        for hash in Vec::from_iter(made.map(|(&hash, _)| hash)) {
+            self.api_tokens.edit(&hash).rests_on.clear();
+        }
+    }
+}
 
 impl Registry {
     pub(crate) fn allowance(&self, tenant: &str) -> Result<&Allowance, Refusal> {
@@ -51,19 +84,6 @@ impl Registry {
             })
     }
 
-    /// A row outlasts the deletion of its snapshot until the record has that.
-    pub(crate) fn is_public(&self, (volume, pin): (VolumeId, PinId)) -> bool {
-        let is_kept = |it: &VolumeEntry| !it.is_deleted && !it.deleted_snapshots.contains(&pin);
-        self.images.contains_key(&(volume, pin)) && is_kept(&self.volumes[&volume])
-    }
-
-    pub(crate) fn set_public(&mut self, snapshot: (VolumeId, PinId), is_public: bool) {
-        match is_public {
-            true => self.state.images.insert(snapshot, ()),
-            false => _ = self.state.images.remove(&snapshot),
-        }
-    }
-
     pub(crate) fn put_api_token(&mut self, hash: [u8; 32], token: ApiTokenEntry) {
         self.state.api_tokens.insert(hash, token);
     }
@@ -86,6 +106,40 @@ impl Registry {
     pub(crate) fn is_valid(&self, token: &ApiTokenEntry, wall_clock_seconds: u64) -> bool {
         (token.view.expires_at_seconds).is_none_or(|end| wall_clock_seconds < end)
             && token.rests_on.iter().all(|key| self.is_registered(key))
+    }
+
+    /// The tokens that can make others, by their names.
+    pub(crate) fn admins_tokens(&self) -> BTreeMap<&str, &ApiTokenEntry> {
+        let admins = self
+            .api_tokens
+            .values()
+            .filter(|it| it.view.scope == Scope::Admin);
+        BTreeMap::from_iter(admins.map(|it| (it.view.name.as_str(), it)))
+    }
+
+    /// The tokens that an earlier release has let a token make, and that no revocation of an admin would end.
+    pub(crate) fn untraced_tokens(&self) -> impl Iterator<Item = (&[u8; 32], &ApiTokenEntry)> {
+        let makers = self.admins_tokens();
+        self.api_tokens.iter().filter(move |(_, token)| {
+            let hosts_keys = usize::from(matches!(token.view.scope, Scope::Host { .. }));
+            let keys = token.rests_on.iter().filter(|&&it| it != self.meta.manager);
+            let is_unlinked = |name| makers.get(name).is_none_or(|it| !token.is_made_by(it));
+            token.makers_name().is_some_and(is_unlinked) && keys.count() == hosts_keys
+        })
+    }
+
+    /// Lets each of those rest on its maker's key, if only one token has ever had the maker's name.
+    pub(super) fn trace_tokens(&mut self) {
+        mutant!(traces_no_tokens => return);
+        let mut makers = self.admins_tokens();
+        let ended = BTreeSet::from_iter(self.ended_api_tokens.values().map(String::as_str));
+        makers.retain(|name, _| !ended.contains(name));
+        let traced = Vec::from_iter(self.untraced_tokens().filter_map(|(&hash, token)| {
+            Some((hash, makers.get(token.makers_name()?)?.rests_on.clone()))
+        }));
+        for (hash, keys) in traced {
+            self.state.api_tokens.edit(&hash).rests_on.extend(keys);
+        }
     }
 
     /// Whether a request has been applied whose key has the same upper half as this one.

@@ -69,6 +69,8 @@ impl Registry {
         self.barrier_books.clear();
         self.group_changes = Default::default();
         self.strays.retain(|_, it| it.is_deleted);
+        // The last term may have been an earlier release's.
+        self.trace_tokens();
     }
 
     /// Whether an earlier release may have signed the volume's next record. It has not if this one has made

@@ -34,6 +34,7 @@ impl Registry {
     /// The same as [`Self::find_volume`], for a change. What is wanted of an old record could undo a later one.
     pub(crate) fn find_volume_to_change(&self, name: &str) -> Result<VolumeId, Refusal> {
         let id = self.find_volume(name)?;
+        super::images::check_is_no_draft(name)?;
         self.check_relearned(id)?;
         self.check_name_is_confirmed(id)?;
         Ok(id)

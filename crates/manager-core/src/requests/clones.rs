@@ -3,10 +3,11 @@
 use stonework_control::message::{AdminRequest, Response, Stamp};
 use stonework_control::{Cause, Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
 use stonework_ledger::next;
-use stonework_map::{Ancestry, Volume, VolumeId};
+use stonework_map::{Ancestry, Code, Limits, Pin, Volume, VolumeId};
+use stonework_mutant::mutant;
 
 use super::attachments::check_detached;
-use super::{lineage, volumes};
+use super::{image_copies, lineage, volumes};
 use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
@@ -43,27 +44,92 @@ pub(crate) fn create(
         };
         let (entry, taken) = (&registry.volumes[id], volumes::name_is_taken(&name));
         let origin = entry.record.ancestry.ancestors.last();
-        let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
+        let origin = origin.map(|it| registry.source_of(it));
+        let is_same = origin.is_some_and(|(volume, pin)| volume == parent_id && is_source(pin))
             && [placement.limits, limits].contains(&entry.limits)
             && volumes::has_code_as_asked(&entry.record, &placement, code)
             && volumes::is_as_plain_as_asked(&entry.record, &placement)
             && registry.find_volume_to_change(&name).is_ok();
         return Err(if is_same { taken.done_already() } else { taken });
     }
-    let pin = pin?;
+    let (pin, source) = (pin?, source.to_string());
+    let (parent, pin) =
+        match registry.is_public((parent_id, pin.id)) && !mutant!(clones_image_itself) {
+            true => {
+                let copy = registry.copy_of((parent_id, pin.id));
+                let (copy, pin) = copy.ok_or_else(|| image_copies::not_yet(&source))?;
+                (copy, pin.clone())
+            }
+            false => (parent_id, pin),
+        };
+
+    let (new, is_plain) = (
+        New {
+            name,
+            code,
+            limits,
+            least_groups: 0,
+        },
+        placement.is_plain,
+    );
+    let placing = &mut Placing {
+        liveness,
+        planner,
+        quotas,
+    };
+    let id = make(registry, placing, (&source, parent, &pin), new, placement)?;
+    let volume = &registry.volumes[&id].name;
+    audit!(INFO, volume, volume_id = id.0, snapshot = %source, encrypted = !is_plain, "cloned a snapshot");
+    lineage::handle_new_clone(registry, id);
+    Ok(id)
+}
+
+/// The parts of the manager that find a new volume its servers.
+pub(crate) struct Placing<'a> {
+    pub(crate) liveness: &'a Liveness,
+    pub(crate) planner: &'a mut Planner,
+    pub(crate) quotas: &'a Quotas,
+}
+
+/// What a clone does not take from its snapshot.
+pub(super) struct New {
+    pub(super) name: String,
+    pub(super) code: Code,
+    pub(super) limits: Limits,
+    /// If it would get fewer groups, it also gets some of its parent's, which must have its code.
+    pub(super) least_groups: usize,
+}
+
+/// Makes a clone of the parent's pin, which the admin knows as `source`.
+pub(super) fn make(
+    registry: &mut Registry,
+    Placing {
+        liveness,
+        planner,
+        quotas,
+    }: &mut Placing,
+    (source, parent, pin): (&str, VolumeId, &Pin),
+    New {
+        name,
+        code,
+        limits,
+        least_groups,
+    }: New,
+    placement: Placement,
+) -> Result<VolumeId, Refusal> {
     // An old copy of the state may have a snapshot whose blocks are long gone.
-    if registry.unchecked().contains(&parent_id) {
+    if registry.unchecked().contains(&parent) {
         let message = format!("too few servers have confirmed that {source} still exists");
         return Err(
             Refusal::new(RefusalKind::Unconfirmed, message).hint("start the servers that are down")
         );
     }
 
-    let parent = registry.volumes[&parent_id].record.clone();
-    let ancestors = next::ancestors_of(&parent, &pin);
+    let parent = registry.volumes[&parent].record.clone();
+    let ancestors = next::ancestors_of(&parent, pin);
     // Earlier releases took snapshots at the greatest depth, and those must be restorable too.
     if ancestors.len() > Ancestry::MAX_DEPTH + 1 {
-        let (volume, most) = (&source.volume, Ancestry::MAX_DEPTH + 1);
+        let (volume, most) = (names::volume_of(source), Ancestry::MAX_DEPTH + 1);
         let message = format!("{source} is a clone of clones {most} deep, which is the most");
         return Err(Refusal::new(RefusalKind::Invalid, message).hint(format!(
             "run `stonework volume flatten {volume}`, and clone a later snapshot"
@@ -77,7 +143,12 @@ pub(crate) fn create(
         code,
     };
     let is_plain = placement.is_plain;
-    let (id, shares) = volumes::place(registry, liveness, planner, &spec, placement)?;
+    let (id, mut shares) = volumes::place(registry, liveness, planner, &spec, placement)?;
+    for group in parent.shares.iter().map(|it| it.group) {
+        if shares.len() < least_groups && shares.iter().all(|it| it.group != group) {
+            shares.push(volumes::new_share(registry, group));
+        }
+    }
     let key = registry.new_volume_key(id, is_plain);
 
     let placer = LogPlacer {
@@ -85,12 +156,10 @@ pub(crate) fn create(
         liveness,
         quotas,
     };
-    let first = next::clone_of(&parent, &pin, (id, spec.name, key), (code, shares), |it| {
+    let first = next::clone_of(&parent, pin, (id, spec.name, key), (code, shares), |it| {
         placer.idle_plan(it)
     });
-    audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, encrypted = !is_plain, "cloned a snapshot");
     registry.create_volume(name, Volume { limits, ..first });
-    lineage::handle_new_clone(registry, id);
     Ok(id)
 }
 
@@ -132,7 +201,7 @@ pub(crate) fn awaits_witnesses(
     let (AdminRequest::CloneVolume { name, .. }, true) = (request, is_made) else {
         return Ok(false);
     };
-    stonework_mutant::mutant!(reports_no_heirs => return Ok(false));
+    mutant!(reports_no_heirs => return Ok(false));
     let clone = registry.volume(registry.find_volume(name)?);
     if registry.has_witnesses(clone, 2, |it| {
         liveness[it]

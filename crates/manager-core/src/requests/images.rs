@@ -40,6 +40,7 @@ pub(super) fn list(registry: &Registry, after: Option<String>) -> Vec<ImageView>
             name: registry.subject_name(volume, Some(id)),
             size_bytes: pin.size_bytes,
             taken_at_seconds: pin.taken_at_seconds,
+            is_being_copied: registry.copy_of((volume, id)).is_none(),
         })
     }));
     views.retain(|it| Some(&it.name) > after.as_ref());

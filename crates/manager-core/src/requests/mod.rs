@@ -9,6 +9,7 @@ pub(crate) mod attachments;
 pub(crate) mod backups;
 pub(crate) mod clones;
 pub(crate) mod idempotency;
+pub(crate) mod image_copies;
 mod images;
 pub(crate) mod keys;
 mod lineage;

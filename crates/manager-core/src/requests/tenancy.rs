@@ -19,6 +19,8 @@ const MAX_API_TOKENS: usize = 65_536;
 const MAX_LIFETIME_SECONDS: u64 = 100 * 366 * 24 * 60 * 60;
 /// It is more than a page of the HTTP API has, which therefore knows whether another follows.
 const MAX_PAGE_ROWS: usize = 128;
+/// Follows the maker's name in the list, if the manager cannot tell which admin is behind that.
+const UNTRACED: &str = " (untraced)";
 
 /// Applies a request that concerns only the registry.
 pub(crate) fn apply(
@@ -71,14 +73,7 @@ pub(crate) fn apply(
             };
             create_token(registry, admin, hash, view)?;
         }
-        RevokeToken { name } => {
-            if registry.remove_api_tokens(|_, it| it.view.name == name) == 0 {
-                // A mistyped name must not pass for a token that is revoked.
-                return Err(names::not_found("api-token", &name));
-            }
-            registry.note_ended_right(&format!("the API token {name}"));
-            audit!(WARN, token = name, "revoked an API token");
-        }
+        RevokeToken { name } => revoke_token(registry, &name)?,
         Publish(name) => images::set_public(registry, &name, true)?,
         Unpublish(name) => images::set_public(registry, &name, false)?,
         ListImages { after } => return Ok(Reply::Images(images::list(registry, after))),
@@ -94,7 +89,20 @@ pub(crate) fn apply(
                     .map(|it| &it.view),
             );
             views.sort_unstable_by_key(|it| &it.name);
-            let page = views.into_iter().take(MAX_PAGE_ROWS).cloned();
+            let untraced =
+                BTreeSet::from_iter(registry.untraced_tokens().map(|it| &it.1.view.name));
+            let page = views.into_iter().take(MAX_PAGE_ROWS).map(|view| {
+                let mark = if untraced.contains(&view.name) {
+                    UNTRACED
+                } else {
+                    ""
+                };
+                let made_by = format!("{}{mark}", view.made_by);
+                ApiTokenView {
+                    made_by,
+                    ..view.clone()
+                }
+            });
             return Ok(Reply::ApiTokens(page.collect()));
         }
     }
@@ -124,17 +132,62 @@ fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// The tokens that it has made end with it, or a thief would only have to make one.
+fn revoke_token(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
+    let token = registry.api_tokens.values().find(|it| it.view.name == name);
+    // A mistyped name must not pass for a token that is revoked.
+    let token = token
+        .cloned()
+        .ok_or_else(|| names::not_found("api-token", name))?;
+    let count = registry.remove_api_tokens(|_, it| {
+        it.view.name == name || it.is_made_by(&token) && !mutant!(token_outlives_maker)
+    });
+    registry.note_ended_right(&format!("the API token {name}"));
+    audit!(
+        WARN,
+        token = name,
+        with_others = count - 1,
+        "revoked an API token"
+    );
+    Ok(())
+}
+
+/// What the status says of the tokens that the admin must decide on.
+pub(crate) fn note(registry: &Registry, wall_clock_seconds: u64) -> Option<String> {
+    let untraced = registry.untraced_tokens().map(|(_, it)| it);
+    let valid = untraced.filter(|it| registry.is_valid(it, wall_clock_seconds));
+    let names = names::list(BTreeSet::from_iter(valid.map(|it| it.view.name.as_str())));
+    (!names.is_empty()).then(|| {
+        format!(
+            "these API tokens would outlive any admin's key, since their makers have ended: {names}; revoke or \
+             replace those that `stonework api-token list` shows as untraced"
+        )
+    })
+}
+
 fn create_token(
     registry: &mut Registry,
     admin: PublicKey,
     hash: [u8; 32],
     view: ApiTokenView,
 ) -> Result<(), Refusal> {
-    let ApiTokenView { name, scope, .. } = &view;
+    let rests_on = Vec::from_iter(registry.is_admin(&admin).then_some(admin));
+    let mut token = ApiTokenEntry { view, rests_on };
+    // The admin of a token's request is the manager itself.
+    if let Some(name) = token
+        .makers_name()
+        .filter(|_| !mutant!(token_rests_on_no_key))
+    {
+        let maker = registry.admins_tokens().remove(name);
+        let maker = maker.ok_or_else(|| names::not_found("api-token", name))?;
+        let ends = [maker, &token].map(|it| it.view.expires_at_seconds);
+        token.view.expires_at_seconds = ends.into_iter().flatten().min();
+        token.rests_on.clone_from(&maker.rests_on);
+    }
+
+    let ApiTokenEntry { view, rests_on } = &mut token;
+    let ApiTokenView { name, scope, .. } = &*view;
     names::check("token", name)?;
-    // A token that is made through the API rests on no admin's key, so a platform can change its own
-    // token without ending those of all its tenants.
-    let mut rests_on = Vec::from_iter(registry.is_admin(&admin).then_some(admin));
     match scope {
         Scope::Admin => {}
         Scope::Tenant { tenant } => _ = registry.allowance(tenant)?,
@@ -161,7 +214,7 @@ fn create_token(
     }
 
     audit!(INFO, token = name, %scope, view.expires_at_seconds, "made an API token");
-    registry.put_api_token(hash, ApiTokenEntry { view, rests_on });
+    registry.put_api_token(hash, token);
     Ok(())
 }
 

@@ -161,13 +161,17 @@ pub(super) fn place(
     if placement.grow_to_bytes <= size_bytes {
         planner.note_groups(id, size_bytes, groups.len());
     }
-    let share = |group| Share {
+    let shares = groups.into_iter().map(|it| new_share(registry, it));
+    Ok((id, shares.collect()))
+}
+
+pub(super) fn new_share(registry: &Registry, group: GroupId) -> Share {
+    Share {
         group,
         epoch: registry.group(group).epoch,
         quota_parts: 0,
         pinned: Default::default(),
-    };
-    Ok((id, groups.into_iter().map(share).collect()))
+    }
 }
 
 pub(super) fn name_is_taken(name: &str) -> Refusal {

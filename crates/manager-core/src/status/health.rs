@@ -28,7 +28,7 @@ use crate::liveness::{Liveness, ServerLiveness};
 use crate::planner::{awaits_maintenance, joiner, rebuild_warning};
 use crate::records::Records;
 use crate::registry::{Intent, Registry, log_members, members};
-use crate::requests::backups;
+use crate::requests::{backups, image_copies, tenancy};
 use crate::{names, quotas, small_disks};
 
 /// The progress is that of so many lagging shards at most. After a power cut all of a fleet's lag, and a look at each
@@ -222,6 +222,11 @@ impl<'a> HealthReport<'a> {
         let has_mismatch = !mismatches.is_empty();
         reasons.splice(..0, mismatches);
         notes.extend(releases.note(self.registry));
+        notes.extend(tenancy::note(
+            self.registry,
+            self.views.wall_clock.as_secs(),
+        ));
+        notes.extend(image_copies::note(self.registry));
         reasons.extend(self.views.crowded_domains());
         reasons.extend(
             troubled_logs
@@ -531,10 +536,14 @@ impl<'a> HealthReport<'a> {
                 id.0 <= registry.meta.first_number || self.views.watchers.has_served(node, id)
             });
             let volumes = Vec::from_iter(used.map(|id| registry.attachments[id].volume));
-            let reason = format!(
-                "{node} has been silent for {} s, so its guests may hang; detach its volumes if it is switched off",
-                time.as_secs()
-            );
+            let key = &registry.nodes[node].key;
+            let reason = match self.views.releases.is_mismatched(key, self.liveness.now()) {
+                true => format!("{node} runs another release, so its guests may hang"),
+                false => format!(
+                    "{node} has been silent for {} s, so its guests may hang; detach its volumes if it is switched off",
+                    time.as_secs()
+                ),
+            };
             (!volumes.is_empty()).then_some((volumes, reason))
         };
         // A manager that was paused has yet to read the watches, and one that may not sign takes none.
@@ -542,9 +551,6 @@ impl<'a> HealthReport<'a> {
         let nodes = registry.nodes.iter();
         nodes
             .filter(|(_, node)| is_listening && node.role == Role::Gateway)
-            .filter(|(_, node)| {
-                !(self.views.releases).is_mismatched(&node.key, self.liveness.now())
-            })
             .filter_map(|(name, _)| explain(name))
             .collect()
     }

@@ -9,14 +9,11 @@ use crate::registry::Registry;
 pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Option<ParentView> {
     let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
     let ancestor = volume.ancestors().last().filter(|_| view.inherits)?;
-    let parent = registry
-        .volumes
-        .get(&ancestor.volume)
-        .filter(|it| !it.is_deleted);
+    let (source, pin) = registry.source_of(ancestor);
+    let parent = registry.volumes.get(&source).filter(|it| !it.is_deleted);
     let is_named = parent.is_some_and(|it| {
-        let is_lasting = |pin: &Pin| !pin.name.starts_with(SnapshotName::FOR_CLONE_PREFIX);
-        it.record.snapshot(ancestor.pin).is_some_and(is_lasting)
-            && !it.deleted_snapshots.contains(&ancestor.pin)
+        let is_lasting = |it: &Pin| !it.name.starts_with(SnapshotName::FOR_CLONE_PREFIX);
+        it.record.snapshot(pin).is_some_and(is_lasting) && !it.deleted_snapshots.contains(&pin)
     });
 
     let is_flattening = entry.wanted_flattening.unwrap_or(volume.is_flattening());
@@ -26,9 +23,9 @@ pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Optio
         .unwrap_or(0)
         .min(volume.blocks());
     Some(ParentView {
-        public: registry.is_public((ancestor.volume, ancestor.pin)),
+        public: registry.is_public((source, pin)),
         volume: parent.map(|it| it.name.clone()),
-        snapshot: is_named.then(|| registry.subject_name(ancestor.volume, Some(ancestor.pin))),
+        snapshot: is_named.then(|| registry.subject_name(source, Some(pin))),
         flattened_bytes: is_flattening.then_some(blocks * BLOCK_BYTES as u64),
     })
 }

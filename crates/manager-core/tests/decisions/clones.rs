@@ -91,7 +91,7 @@ fn stored_parts(world: &World) -> u64 {
         .sum()
 }
 
-fn await_emptiness(world: &mut World) {
+pub fn await_emptiness(world: &mut World) {
     world.run_until(|it| {
         stored_parts(it) == 0 && it.manager.volumes().all(|it| it.volume.is_deleted)
     });

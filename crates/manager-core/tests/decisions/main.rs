@@ -45,6 +45,7 @@ mod overlaps;
 mod overtaking;
 mod pins_after_restores;
 mod pins_on_full_disks;
+mod public_images;
 mod purges;
 mod quiet_hosts;
 mod quiet_volumes;

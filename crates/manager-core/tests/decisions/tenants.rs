@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use stonework_control::message::{AdminRequest, Reply, Request};
 use stonework_control::{
-    Allowance, ApiSecret, BearerRequest, Placement, RefusalKind, Scope, TenancyRequest, VolumeSpec,
+    Allowance, ApiSecret, BearerRequest, Placement, RefusalKind, Role, Scope, TenancyRequest,
+    VolumeSpec,
 };
 use stonework_map::Access;
 
@@ -415,6 +416,89 @@ fn a_hosts_token_that_a_token_has_made_waits_for_the_servers_after_a_start() {
     world.vouch_for("manager");
     let show = AdminRequest::ShowVolume { name: "v".into() };
     assert_refused(ask(&mut world, &secret, show), RefusalKind::Unavailable);
+}
+
+fn creation(byte: u8, name: &str, scope: Scope, lifetime_seconds: Option<u64>) -> AdminRequest {
+    let (name, hash) = (name.into(), ApiSecret([byte; 32]).hash());
+    TenancyRequest::CreateToken {
+        name,
+        scope,
+        hash,
+        lifetime_seconds,
+    }
+    .into()
+}
+
+/// The admin `mallory` makes a token with the secret `byte`, and with that a tenant's for ever, which has the next.
+fn issue_in_two_steps(world: &mut World, byte: u8, maker: &str) -> ApiSecret {
+    let request = world.stamped(creation(byte, maker, Scope::Admin, Some(100)));
+    world.call("mallory", request).unwrap();
+    let request = creation(byte + 1, &format!("made-{byte}"), tenant(), None);
+    ask(world, &ApiSecret([byte; 32]), request).unwrap();
+    let secret = ApiSecret([byte + 1; 32]);
+    ask(world, &secret, show()).unwrap();
+    secret
+}
+
+fn world_with_mallory() -> (World, ApiSecret) {
+    let (mut world, secret) = world_with_tenant();
+    let (name, key, role) = ("mallory".into(), key("mallory").public(), Role::Admin);
+    (world.admin(AdminRequest::AddNode { name, key, role })).unwrap();
+    (world, secret)
+}
+
+fn revoke_mallory(world: &mut World) {
+    let (who, force) = ("mallory".into(), false);
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
+}
+
+fn revoke_token(world: &mut World, name: &str) {
+    let name = name.into();
+    (world.admin(TenancyRequest::RevokeToken { name }.into())).unwrap();
+}
+
+#[test]
+fn a_token_ends_with_whatever_it_was_made_from() {
+    let ends: [fn(&mut World); 3] = [
+        revoke_mallory,
+        |world| revoke_token(world, "maker"),
+        |world| world.run(101 * SECOND),
+    ];
+    for end in ends {
+        let (mut world, unrelated) = world_with_mallory();
+        let secret = issue_in_two_steps(&mut world, 10, "maker");
+        end(&mut world);
+        assert_refused(ask(&mut world, &secret, show()), RefusalKind::Unauthorized);
+        ask(&mut world, &unrelated, show()).unwrap();
+    }
+}
+
+#[test]
+fn the_last_releases_tokens_are_traced_to_their_keys_or_listed() {
+    let (mut world, _) = world_with_mallory();
+    let traced = issue_in_two_steps(&mut world, 10, "first");
+    // Either of two tokens of one name may have made this one.
+    issue_in_two_steps(&mut world, 20, "second");
+    revoke_token(&mut world, "second");
+    let untraced = issue_in_two_steps(&mut world, 30, "second");
+
+    let copy = (world.manager.copy()).with_unlinked_tokens(key("manager").public());
+    world.start_manager_on(copy, Provenance::Snapshot);
+    world.run(5 * SECOND);
+    revoke_mallory(&mut world);
+    assert_refused(ask(&mut world, &traced, show()), RefusalKind::Unauthorized);
+    ask(&mut world, &untraced, show()).unwrap();
+
+    let listed = world.admin(TenancyRequest::ListTokens { after: None }.into());
+    let Ok(Reply::ApiTokens(tokens)) = listed else {
+        panic!()
+    };
+    let marked = tokens.iter().filter(|it| it.made_by.contains("untraced"));
+    assert_eq!(Vec::from_iter(marked.map(|it| &it.name)), ["made-30"]);
+    let is_named = |world: &mut World| world.status().notes.iter().any(|it| it.contains("made-30"));
+    assert!(is_named(&mut world));
+    revoke_token(&mut world, "made-30");
+    assert!(!is_named(&mut world));
 }
 
 #[test]
