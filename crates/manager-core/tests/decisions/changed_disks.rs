@@ -57,14 +57,8 @@ fn write_and_put_back(
     world.run(10 * SECOND);
     world.attach(B, "v", true).unwrap();
     world.start_holder(B, "v");
-    let read = world.request(
-        B,
-        "v",
-        Request::Read {
-            offset,
-            length: 4096,
-        },
-    );
+    let length = MIB as _;
+    let read = world.request(B, "v", Request::Read { offset, length });
     world.run(2 * HOLDER_GRACE);
     assert!(
         read.is_finished(),
@@ -73,7 +67,7 @@ fn write_and_put_back(
     let Ok(Reply::Read { data, .. }) = world.wait_for(read) else {
         panic!()
     };
-    assert!(data.into_bytes()[0] >= least);
+    assert!(data.into_bytes().iter().all(|&it| it >= least));
 }
 
 /// The server as it is, for one that is only started again at the end.
@@ -132,9 +126,11 @@ fn a_rebuilt_disk_counts_as_changed_while_another_member_is_away() {
 fn a_write_counts_on_the_receipts_of_no_two_changed_disks_in_turn() {
     let (mut world, _) = with_old_copies();
     stop_rebuilds(&mut world);
-    let dead = kill(&mut world, 2);
     let [first, second] = [0, 1].map(|index| unmount(&mut world, index));
-    world.run(SECOND);
+    // The first true disk will be busy with this.
+    world.fill(A, "v", 4, 1).unwrap();
+    world.commit(A, "v");
+    let dead = kill(&mut world, 2);
     write_and_put_back(world, |world| {
         world.run(SECOND);
         swap(world, first.0, first.1);
