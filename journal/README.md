@@ -564,3 +564,71 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [3883](3883-where-a-back-ups-cpu-goes.md) | Where a back-up's CPU goes |
 | [3900](3900-the-labs-checks-on-the-last-build.md) | The lab's checks on the last build |
 | [3920](3920-what-the-quiet-volumes-gain-costs.md) | What the quiet volume's gain costs busy ones |
+| [4000](4000-a-group-signs-with-at-most-f-changed-disks.md) | A group signs with at most f changed disks |
+| [4001](4001-a-blank-disk-with-parts-passed-for-a-used-one.md) | A blank disk with parts passed for a used one |
+| [4002](4002-disks-that-were-unmounted-in-turn-lost-writes.md) | Disks that were unmounted in turn lost writes |
+| [4003](4003-old-disks-signed-for-writes.md) | Old disks signed for writes |
+| [4004](4004-a-timer-admitted-blank-disks.md) | A timer admitted blank disks |
+| [4040](4040-a-restore-revived-a-cancelled-removal.md) | A restore revived a cancelled removal, and a write was lost |
+| [4041](4041-the-manager-destroys-only-on-proof.md) | The manager destroys only on proof |
+| [4042](4042-a-restore-destroyed-snapshots-of-a-set.md) | A restore destroyed confirmed snapshots of a set |
+| [4043](4043-a-restore-beside-a-dead-server-purged-the-trash.md) | A restore beside one dead server purged the trash |
+| [4044](4044-one-nodes-word-purged-the-trash.md) | One server's word, or one host's, purged the trash |
+| [4045](4045-giving-up-running-servers-purged-the-trash.md) | Giving up running servers purged the trash |
+| [4046](4046-a-wrong-clock-or-a-restored-limit-purged-the-trash.md) | A wrong clock, or a restored limit, purged the trash |
+| [4047](4047-a-tenants-deletions-purged-anothers-trash.md) | A tenant's deletions purged another's trash |
+| [4048](4048-a-deleted-parent-was-purged-for-nothing.md) | A deleted parent was purged for space that its clone kept |
+| [4049](4049-deleted-clones-stopped-a-volumes-snapshots.md) | Deleted clones stopped a volume's snapshots for a day |
+| [4050](4050-a-purge-by-name-took-the-wrong-namesake.md) | A purge by name took the wrong namesake |
+| [4051](4051-a-rollback-hit-another-volume-than-it-asked-about.md) | `snap rollback` and `snap rm` hit another volume than they asked about |
+| [4052](4052-a-repeated-set-was-done-already-and-never-taken.md) | A repeated set was "done already", and was never taken |
+| [4053](4053-guests-got-enospc-from-empty-disks-after-a-restore.md) | Guests got ENOSPC from empty disks after a restore |
+| [4054](4054-a-restore-left-half-a-set.md) | A restore left half a set |
+| [4055](4055-a-clone-by-id-got-another-volumes-data.md) | A clone by id got another volume's data |
+| [4056](4056-a-snapshot-named-like-a-back-ups-was-destroyed.md) | A snapshot that was named like a back-up's was destroyed on full disks |
+| [4057](4057-two-limits-side-by-side-lost-one.md) | Two `volume limit` side by side lost one limit |
+| [4058](4058-a-restore-revoked-a-server-again.md) | A restore revoked a server again |
+| [4059](4059-a-restore-gave-up-a-server-that-was-down.md) | A restore gave up a server that was only down |
+| [4060](4060-a-revocation-threw-a-needed-column-away.md) | A plain `revoke` threw the last needed column away |
+| [4080](4080-only-sealed-objects-condemn.md) | Only sealed objects condemn a back-up |
+| [4081](4081-one-wrong-reply-had-kept-back-ups-pruned.md) | One wrong reply had kept back-ups pruned |
+| [4082](4082-increments-succeeded-on-a-hollow-chain.md) | Increments succeeded on a hollow chain |
+| [4083](4083-a-failed-rival-took-the-winners-place.md) | A failed rival took the winner's place |
+| [4084](4084-a-deletion-emptied-a-newer-back-up.md) | A deletion emptied a newer back-up |
+| [4085](4085-delete-former-broke-the-present-chain.md) | `delete --former` broke the present volume's chain |
+| [4086](4086-a-clock-that-was-ahead-pruned-all.md) | A clock that was ahead once pruned all older back-ups |
+| [4087](4087-a-tenant-had-its-back-ups-pruned.md) | A tenant's token had all its back-ups pruned |
+| [4088](4088-one-stray-object-hid-later-back-ups.md) | One stray object hid all later back-ups |
+| [4089](4089-a-restore-gave-a-namesake-or-an-older-back-up.md) | A restore gave a namesake, or an older back-up |
+| [4090](4090-a-buckets-reply-crashed-the-service.md) | A bucket's reply crashed the service, or took all its memory |
+| [4091](4091-the-schedule-kept-plain-blocks.md) | The schedule kept a converted volume's plain blocks |
+| [4092](4092-a-tenant-passed-its-quota-through-back-ups.md) | A tenant passed its quota through the back-ups' snapshots |
+| [4093](4093-back-ups-stopped-in-silence.md) | Back-ups stopped in silence |
+| [4094](4094-two-buckets-got-only-full-back-ups.md) | Two buckets with one secret got only full back-ups |
+| [4095](4095-volumes-that-were-down-stopped-all-back-ups.md) | A few volumes that were down stopped all back-ups |
+| [4096](4096-no-back-up-ended-on-a-slow-link.md) | No back-up ended on a slow link |
+| [4097](4097-a-second-bucket-stopped-the-schedule.md) | Back-ups to a second bucket stopped the scheduled ones |
+| [4120](4120-a-readers-reads-starved-each-other.md) | A reader's reads starved each other |
+| [4121](4121-a-flattened-clones-writes-hung.md) | A flattened clone's writes hung |
+| [4122](4122-lost-requests-were-sent-again-at-a-trickle.md) | Lost requests were sent again at a trickle |
+| [4123](4123-a-link-delivers-or-says-so.md) | A link delivers an awaited request, or says that it may not have |
+| [4124](4124-a-large-read-never-ended.md) | A large read never ended |
+| [4125](4125-a-near-reader-starves-a-distant-one.md) | A near reader starves a distant one |
+| [4126](4126-a-simulated-host-did-not-claim-its-takeover.md) | A simulated host did not claim its takeover |
+| [4160](4160-a-new-standby-hid-an-old-leader.md) | A new standby hid an old leader from all new nodes |
+| [4161](4161-how-a-message-grows-in-format-12.md) | How a message grows in format 12 |
+| [4162](4162-a-lying-reader-took-the-holders-disk.md) | A lying reader took the holder's disk |
+| [4163](4163-a-token-outlived-the-key-that-it-came-from.md) | A token outlived the key that it came from |
+| [4164](4164-a-public-image-gave-away-what-it-had-erased.md) | A public image gave away what it had erased |
+| [4165](4165-cluster-restart-said-more-than-it-had-done.md) | `cluster restart` said more than it had done |
+| [4166](4166-a-standby-hid-a-mismatch.md) | A standby hid that the releases do not match |
+| [4167](4167-the-status-overlooked-gateways-of-another-release.md) | The status overlooked gateways of another release |
+| [4200](4200-a-failed-overwrite-left-an-empty-volume.md) | A failed `import --overwrite` left an empty volume that guests got |
+| [4201](4201-a-pipe-that-failed-was-imported.md) | A pipe that failed was imported as a shorter image |
+| [4202](4202-a-twin-took-the-disk-after-a-restart.md) | After a gateway's restart, a guest that was started twice took the disk |
+| [4203](4203-an-ended-logs-entries-came-back.md) | After rot in a journal, an ended log's entries came back |
+| [4204](4204-a-deleted-data-file-passed-a-scrub.md) | A deleted data file passed a scrub |
+| [4205](4205-a-tunnel-before-a-false-setting.md) | A tunnel lands a late write on a newer one, if the gateway is told that there is none |
+| [4206](4206-a-refused-difference-grew-its-volume.md) | A refused difference grew its volume |
+| [4207](4207-the-fence-agent-called-a-writing-node-off.md) | The fence agent called a node off that still wrote |
+| [4208](4208-an-overwrite-destroyed-its-volume-and-found-no-room.md) | An overwrite destroyed its volume, and then found no room |
