@@ -10,4 +10,4 @@
 
 **The cost.** Up to 128 further back-ups wait, with their threads. Volumes that have failed before get only half of those, but when more than 128 go down at once, each 128 hold the others up for five minutes, once. Back-ups that stall in mid-copy keep waiting, and count among the 128.
 
-**The test.** `only_a_wait_for_the_cluster_costs_the_place`.
+**The test.** `a_back_up_that_waits_for_its_volume_holds_up_no_other`, `only_a_wait_for_the_cluster_costs_the_place`.

@@ -1,4 +1,5 @@
-//! Rival commands with wrong clocks, on a bucket that drops, delays, repeats and garbles any request or reply.
+//! Rival commands with wrong clocks, on a bucket that drops, delays, repeats and garbles any request or reply,
+//! and hides objects for a while.
 //!
 //! Each command runs on a thread, and waits at each request until the seed gives it its turn. So commands overlap
 //! in any way, and a seed always plays the same. In the end the bucket is honest, and each back-up that has
@@ -120,10 +121,28 @@ struct Liar {
     late: Vec<Request>,
     /// The first reply to each question.
     stale: BTreeMap<String, Reply>,
+    /// Objects that no reply shows for a while.
+    hidden: Vec<String>,
 }
 
 impl Liar {
+    /// Hides all or some of one back-up's objects, or shows all again.
+    fn choose_hidden(&mut self) {
+        let objects = self.s3.0.lock().unwrap();
+        let ids = Vec::from_iter(objects.keys().filter_map(|it| it.split('/').nth(2)));
+        self.hidden.clear();
+        if !ids.is_empty() && self.rng.random_bool(0.6) {
+            let id = ids[self.rng.random_range(0..ids.len())];
+            let own = objects.keys().filter(|it| it.contains(id));
+            self.hidden
+                .extend(own.filter(|_| self.rng.random_bool(0.7)).cloned());
+        }
+    }
+
     fn serve(&mut self, request: Request) -> Reply {
+        if self.rng.random_bool(self.rate / 10.0) {
+            self.choose_hidden();
+        }
         let rng = &mut self.rng;
         if !self.late.is_empty() && rng.random_bool(0.02) {
             self.s3
@@ -142,7 +161,9 @@ impl Liar {
                 .unwrap_or(failure);
         }
 
-        let (status, body) = self.s3.serve(&request);
+        let mut shown = self.s3.0.lock().unwrap().clone();
+        shown.retain(|name, _| !self.hidden.contains(name));
+        let (status, body) = S3(Mutex::new(shown).into()).serve(&request);
         let question = format!("{} {:?}", request.name, request.query);
         let stale = self.stale.entry(question).or_insert((status, body.clone()));
         let mut lines = Vec::from_iter(body.split_inclusive(|it| *it == b'\n'));
@@ -180,6 +201,7 @@ fn play_seed(seed: u64) -> (usize, usize) {
         rate: [0.0, 0.01, 0.03, 0.1][rng.random_range(0..4)],
         late: Vec::new(),
         stale: BTreeMap::new(),
+        hidden: Vec::new(),
     };
     let (overlap, start) = ([0.0, 0.01, 0.05][rng.random_range(0..3)], 2 * MONTH_SECONDS);
 

@@ -314,3 +314,26 @@ fn the_bucket_says_what_is_due() {
     let _service = Background(backups.at(&cluster, "serve").spawn().unwrap());
     has_one("daily");
 }
+
+#[test]
+fn a_back_up_that_waits_for_its_volume_holds_up_no_other() {
+    let cluster = TestCluster::up("--servers 6 --size 32M");
+    let backups = Backups::init(
+        &cluster,
+        "parallel = 1\nschedule = [{ volumes = '*', every = '2s' }]",
+    );
+    Region::filled(&mut cluster.disk(), 0..32 * MIB);
+    cluster
+        .command("volume limit vol0 --read-bandwidth 64K")
+        .succeeds();
+    let _service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    eventually("it has begun", || snapshots(&cluster, "vol0").len() == 1);
+
+    cluster.command("volume create other --size 4M").succeeds();
+    eventually("the other has two", || backups.list("other").len() >= 2);
+    assert_eq!(backups.list("vol0"), []);
+    cluster
+        .command("volume limit vol0 --read-bandwidth off")
+        .succeeds();
+    eventually("the first goes on", || !backups.list("vol0").is_empty());
+}
