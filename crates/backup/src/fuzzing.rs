@@ -88,7 +88,7 @@ pub fn run(input: &[u8]) {
             .read(&series, backup)
             .read_to_end(&mut Vec::new());
     }
-    if let Ok(upload) = repository.begin(series.clone(), None) {
+    if let Ok(upload) = repository.begin(series.clone(), ([0; 32], 1), None) {
         let disk = manifest(upload.id).disk;
         let _ = repository.finish(upload, disk, series.base().is_none());
     }

@@ -12,7 +12,7 @@
 //! pieces/SERIES/ID/deleting        a copy of the manifest, if there is one: its deletion has begun
 //!
 //! SERIES = a keyed hash of the volume's name
-//! ID     = the back-up's number in its series, '-', 128 random bits
+//! ID     = the back-up's number in its series, '-', 64 random bits, and a hash of those and of the volume
 //! ```
 //!
 //! Each object is sealed with a key that follows from the secret and its name. So the bucket can withhold
@@ -38,7 +38,7 @@ mod tests;
 mod transport;
 
 pub use bucket::{Bucket, S3Settings};
-pub use manifest::{BackupId, Disk, Manifest};
+pub use manifest::{BackupId, Disk, Manifest, VolumeKey};
 pub use pieces::{Download, Upload};
 pub use repository::Repository;
 pub use retention::Retention;

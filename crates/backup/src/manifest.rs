@@ -5,6 +5,9 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// Tells apart the volumes that have had one name: the key of its cluster's manager, and its id there.
+pub type VolumeKey = ([u8; 32], u64);
+
 /// Names a back-up within its series. The order is that of age, and needs no clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BackupId {
@@ -37,6 +40,20 @@ impl FromStr for BackupId {
 impl BackupId {
     /// The highest number that an object's name can have.
     pub(crate) const MAX_NUMBER: u64 = u32::MAX as u64;
+
+    /// An attempt that has no manifest must still show whose it is. So half of its nonce is `random`, and the other
+    /// half is a hash of that and of the volume.
+    pub(crate) fn new(number: u64, (cluster, id): VolumeKey, random: u64) -> Self {
+        let hash = blake3::keyed_hash(&cluster, [id, random].map(u64::to_le_bytes).as_flattened());
+        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        let nonce = u128::from(random) << 64 | u128::from(hash);
+        Self { number, nonce }
+    }
+
+    /// Whether the id names this volume. Those of release 0.3.0 are all random, and name none.
+    pub(crate) fn names(self, volume: VolumeKey) -> bool {
+        self == Self::new(self.number, volume, (self.nonce >> 64) as u64)
+    }
 }
 
 /// The disk that a back-up is of.
@@ -59,8 +76,8 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Tells apart the volumes that have had one name.
-    pub fn volume(&self) -> ([u8; 32], u64) {
+    /// Which volume it is.
+    pub fn volume(&self) -> VolumeKey {
         (self.cluster, self.id)
     }
 }

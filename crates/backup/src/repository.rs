@@ -10,7 +10,9 @@ use crate::bucket::{Depth, Listed, REQUESTS_IN_FLIGHT};
 use crate::names::{self, MANIFESTS, PIECES, Part};
 use crate::pieces::{Download, Upload};
 use crate::series::{Attempt, Object};
-use crate::{BackupId, Bucket, Deletion, Disk, Error, Manifest, Result, Retention, Series};
+use crate::{
+    BackupId, Bucket, Deletion, Disk, Error, Manifest, Result, Retention, Series, VolumeKey,
+};
 
 /// Its name says which layout the other objects have.
 const MARKER: &str = "stonework-backups-1";
@@ -218,12 +220,10 @@ impl Repository {
     ///
     /// The bucket may hide the newest back-up, whose pieces would then pass for a killed rival's. So a caller that
     /// cannot rule that out gives the number that it last knew to be `taken`, and the back-up is then full.
-    pub fn begin(&self, series: Series, taken: Option<u64>) -> Result<Upload> {
+    pub fn begin(&self, series: Series, volume: VolumeKey, taken: Option<u64>) -> Result<Upload> {
         let taken = taken.filter(|it| *it < BackupId::MAX_NUMBER && !series.attempts.is_empty());
-        let id = BackupId {
-            number: series.next_number().max(taken.map_or(0, |it| it + 1)),
-            nonce: rand::random(),
-        };
+        let number = series.next_number().max(taken.map_or(0, |it| it + 1));
+        let id = BackupId::new(number, volume, rand::random());
         if id.number > BackupId::MAX_NUMBER {
             return Err(Error::OutOfNumbers);
         }

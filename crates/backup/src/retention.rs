@@ -4,7 +4,7 @@
 //!
 //! **Rules.** A back-up goes only if its own sealed manifest has been read, and so have those of enough later
 //! back-ups of its volume, whose pieces are all listed. What is missing or damaged can thus only keep more. Pieces
-//! without a manifest go only if another attempt at their number is confirmed, or goes itself.
+//! without a manifest go only if another attempt of their volume at their number is confirmed, or goes itself.
 
 use std::collections::BTreeSet;
 
@@ -42,11 +42,17 @@ impl Retention {
         }
         series.spare_ancestors(&mut expired);
 
-        let ends_number = |(id, it): (_, &Attempt)| {
-            expired.contains(id) || it.is_confirmed && is_sound(series, it)
+        let is_abandoned = |id: BackupId| {
+            series.numbered(id.number).any(|(other, it)| {
+                let is_own = it
+                    .manifest
+                    .as_ref()
+                    .is_some_and(|it| id.names(it.disk.volume()));
+                is_own && (expired.contains(other) || it.is_confirmed && is_sound(series, it))
+            })
         };
-        let abandoned = (series.attempts.iter())
-            .filter(|(id, it)| it.is_unfinished() && series.numbered(id.number).any(ends_number));
+        let abandoned =
+            (series.attempts.iter()).filter(|(id, it)| it.is_unfinished() && is_abandoned(**id));
         let abandoned = Vec::from_iter(abandoned.map(|(id, _)| *id));
         expired.extend(abandoned);
         expired
@@ -54,12 +60,9 @@ impl Retention {
 
     /// The number of the full back-up before which none of `own` is wanted.
     fn first_kept(self, series: &Series, own: &[&Manifest], now_seconds: u64) -> Option<u64> {
-        // An attempt without a confirmation has failed, unless it is from before there were any.
+        // An attempt without a confirmation has failed, unless it is of release 0.3.0, which writes none.
         let is_confirmed = |it: &Manifest| series.attempts[&it.id].is_confirmed;
-        let first_confirmed = own.iter().find(|it| is_confirmed(it));
-        let has_succeeded = |it: &Manifest| {
-            is_confirmed(it) || first_confirmed.is_none_or(|first| it.id < first.id)
-        };
+        let has_succeeded = |it: &Manifest| is_confirmed(it) || !it.id.names(it.disk.volume());
         let counted = (series.backups().rev())
             .filter(|it| it.disk.volume() == own[0].disk.volume() && has_succeeded(it));
         let mut chains = counted.filter_map(|it| series.sound_chain(it)).peekable();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::secret::SEAL_BYTES;
-use crate::{BackupId, Error, Manifest, Result, names, pieces};
+use crate::{BackupId, Error, Manifest, Result, VolumeKey, names, pieces};
 
 /// A restore reads a whole chain, and a chain is deleted only as a whole. So a new one begins after this many
 /// back-ups, or once the later ones together are as long as the full one.
@@ -171,11 +171,7 @@ impl Series {
     }
 
     /// A volume's newest back-up, if that is sound, and how old it is. A time in the future is not believed.
-    pub fn newest_with_age(
-        &self,
-        volume: ([u8; 32], u64),
-        now_seconds: u64,
-    ) -> Option<(&Manifest, u64)> {
+    pub fn newest_with_age(&self, volume: VolumeKey, now_seconds: u64) -> Option<(&Manifest, u64)> {
         let newest = self.backups().rfind(|it| it.disk.volume() == volume)?;
         self.sound_chain(newest)?;
         let times = [

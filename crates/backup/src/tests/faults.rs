@@ -75,11 +75,14 @@ fn a_chain_that_lacks_a_piece_is_not_built_on_and_pushes_out_none() {
 
 #[test]
 fn a_rival_that_has_failed_takes_no_place() {
-    for nonce in [0, u128::MAX] {
+    for random in [0, u64::MAX] {
         let site = Site::new();
         site.back_up(b"first", true);
-        let mut loser = site.repository.begin(site.series(), None).unwrap();
-        loser.id.nonce = nonce;
+        let mut loser = site
+            .repository
+            .begin(site.series(), disk(0).volume(), None)
+            .unwrap();
+        loser.id = BackupId::new(2, disk(0).volume(), random);
         loser.put(b"loser").unwrap();
         let late = Manifest {
             id: loser.id,
@@ -127,11 +130,30 @@ fn a_hidden_back_up_that_the_manager_knows_is_not_taken_for_a_killed_one() {
     objects.retain(|name, _| name.contains("/2-") && !name.ends_with("/0"));
     objects.keys().for_each(|it| site.tamper(it, None));
 
-    let upload = site.repository.begin(site.series(), Some(2)).unwrap();
+    let upload = site
+        .repository
+        .begin(site.series(), disk(0).volume(), Some(2))
+        .unwrap();
     site.repository.finish(upload, disk(300), true).unwrap();
     site.prune(Retention::ALL);
     (objects.into_iter()).for_each(|(name, object)| site.tamper(&name, Some(object)));
     assert_eq!(site.restore(&hidden).unwrap(), b"12");
+}
+
+#[test]
+fn a_hidden_back_up_of_a_namesake_is_not_taken_for_a_killed_one() {
+    let site = Site::new();
+    let hidden = site.back_up(b"former", true);
+    let mut objects = site.objects();
+    objects.retain(|name, _| name.contains("/1-") && !name.ends_with("/0"));
+    objects.keys().for_each(|it| site.tamper(it, None));
+
+    let disk = Disk { id: 2, ..disk(300) };
+    let upload = site.repository.begin(site.series(), disk.volume(), None);
+    site.repository.finish(upload.unwrap(), disk, true).unwrap();
+    site.prune(keep_last(1));
+    (objects.into_iter()).for_each(|(name, object)| site.tamper(&name, Some(object)));
+    assert_eq!(site.restore(&hidden).unwrap(), b"former");
 }
 
 #[test]

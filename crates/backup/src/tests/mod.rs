@@ -80,7 +80,10 @@ impl Site {
     }
 
     fn upload(&self, stream: &[u8]) -> Upload {
-        let mut upload = self.repository.begin(self.series(), None).unwrap();
+        let mut upload = self
+            .repository
+            .begin(self.series(), disk(0).volume(), None)
+            .unwrap();
         stream
             .chunks(3 << 20)
             .for_each(|it| upload.put(it).unwrap());
@@ -339,4 +342,12 @@ fn the_stored_format_is_pinned() {
     assert_eq!((newest.id.number, &newest.disk), (2, &disk(200)));
     assert_eq!(site.restore(&newest).unwrap(), b"full, and more");
     assert_eq!(PIECE_BYTES, 8 << 20);
+
+    let id = BackupId::new(3, disk(0).volume(), 7);
+    let parts = [names::Part::Confirmed, names::Part::Deleting].map(|it| names::part("s", id, it));
+    let directory = "pieces/s/3-000000000000000753ab7285f9efb11d";
+    assert_eq!(
+        parts,
+        ["confirmed", "deleting"].map(|it| format!("{directory}/{it}"))
+    );
 }

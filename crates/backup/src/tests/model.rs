@@ -26,7 +26,7 @@ enum Command {
     BackUp {
         volume: u64,
         is_full: bool,
-        nonce: u128,
+        nonce: u64,
     },
     Prune,
     Delete {
@@ -84,9 +84,9 @@ fn play(
                 .map(|it| history().attempts[&it.id].0.clone());
             let taken = noted.filter(|_| base.is_none());
 
-            let now = history().now;
-            let mut upload = repository.begin(series, taken)?;
-            upload.id.nonce = nonce;
+            let (now, key) = (history().now, (disk(0).cluster, volume));
+            let mut upload = repository.begin(series, key, taken)?;
+            upload.id = BackupId::new(upload.id.number, key, nonce);
             let stream = nonce.to_le_bytes();
             upload.put(&stream)?;
             let contents = [before.as_deref().unwrap_or_default(), &stream].concat();
@@ -291,7 +291,13 @@ fn check(seed: u64, site: &Site, history: &History, retention: Retention) -> (us
 
     for (index, backup) in history.succeeded.iter().enumerate() {
         let own = |it: &&Manifest| it.disk.id == backup.disk.id;
-        let later = Vec::from_iter(history.succeeded[index + 1..].iter().filter(own));
+        // Rivals may end in another order than that of their numbers.
+        let is_later = |(other, it): &(usize, &Manifest)| {
+            own(it)
+                && (*other > index || it.id.number > backup.id.number && began(it) >= began(backup))
+        };
+        let later = history.succeeded.iter().enumerate().filter(is_later);
+        let later = Vec::from_iter(later.map(|it| it.1));
         // One whose confirmation has arrived counts, though its command may have heard otherwise.
         let is_unheard = |it: &&Manifest| {
             it.id > backup.id

@@ -4,7 +4,7 @@
 //! the next has been compared with it. If that snapshot is gone, the next back-up is full.
 
 use anyhow::{Context, Result, anyhow};
-use stonework_backup::{Disk, Manifest, Repository, Retention, Series, Upload};
+use stonework_backup::{Disk, Manifest, Repository, Retention, Series, Upload, VolumeKey};
 use stonework_client::{Error, Volume};
 use stonework_control::{
     BACKUP_SNAPSHOT_PREFIX, BackupNews, LastBackup, ManagerClient, NodeConfig, SnapshotName,
@@ -105,7 +105,7 @@ impl Backup<'_> {
         };
         // Killed runs leave theirs behind.
         self.delete_snapshots(admin, &known, |it| Some(it.id) != base)?;
-        let upload = self.repository.begin(series, taken)?;
+        let upload = self.repository.begin(series, self.volume_key(), taken)?;
 
         let snapshot = SnapshotName {
             volume: name.clone(),
@@ -188,7 +188,7 @@ impl Backup<'_> {
         Ok(manifest)
     }
 
-    fn volume_key(&self) -> ([u8; 32], u64) {
+    fn volume_key(&self) -> VolumeKey {
         (self.config.manager.key.0, self.volume.id.0)
     }
 
