@@ -65,11 +65,15 @@ impl Retention {
         let has_succeeded = |it: &Manifest| is_confirmed(it) || !it.id.names(it.disk.volume());
         let counted = (series.backups().rev())
             .filter(|it| it.disk.volume() == own[0].disk.volume() && has_succeeded(it));
-        let mut chains = counted.filter_map(|it| series.sound_chain(it)).peekable();
+        let counted = Vec::from_iter(counted);
+        let chains = counted.iter().filter_map(|it| series.sound_chain(it));
 
-        // Age counts from the newest back-up, so that a long run of failures takes none. That one's clock may have
-        // been ahead, so it counts from no later than now.
-        let until = (chains.peek()?.last()?.disk.taken_at_seconds).min(now_seconds);
+        // Age counts from the newest back-up, so that a long run of failures takes none. One that is from the
+        // future is passed over.
+        let mut times = chains
+            .clone()
+            .filter_map(|it| Some(it.last()?.disk.taken_at_seconds));
+        let until = times.find(|it| *it <= now_seconds).unwrap_or(0);
         let is_old = |backup: &Manifest, later: &Manifest| {
             let taken = match backup.disk.taken_at_seconds {
                 future if future > now_seconds => later.disk.taken_at_seconds,
