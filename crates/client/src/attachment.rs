@@ -123,8 +123,15 @@ impl Attachment {
     }
 
     /// Whether it has yet to take the volume over.
-    pub(crate) fn is_standby(&self) -> bool {
+    pub fn is_standby(&self) -> bool {
         self.0.is_standby.load(Ordering::Relaxed)
+    }
+
+    /// Whether a change waits for the takeover, and still has its client. A network's own thread must not call this.
+    pub(crate) fn wants_takeover(&self) -> bool {
+        let (sender, answer) = mpsc::channel();
+        self.post(Message::WantsTakeover(sender));
+        answer.recv().unwrap_or(false)
     }
 
     pub(crate) fn note_takeover(&self) {

@@ -19,8 +19,10 @@ pub(crate) enum Message {
     Changed,
     /// The manager has news of it.
     Stale,
-    /// A standby is to become the holder, or to hear that it has.
+    /// The manager lists a standby as the holder.
     TakeOver,
+    /// The sender is to hear whether a standby still wants to take over.
+    WantsTakeover(Sender<bool>),
     /// Its holder is to commit, and the sender is then dropped.
     Commit(Sender<()>),
     /// It is to be released.

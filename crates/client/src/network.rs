@@ -203,8 +203,6 @@ struct HeldVolume {
     /// When to ask for the newest credentials, if the manager has news.
     refresh_at: Option<Time>,
     is_refreshing: bool,
-    /// Whether the next refresh of a standby is to be its takeover.
-    wants_takeover: bool,
     /// The handle's last claim, whose verdict may not yet fence an earlier opening.
     claim: Option<PetitionId>,
     _observer: Task<()>,
@@ -219,8 +217,8 @@ impl HeldVolume {
         (id, progress): (RequestId, Progress),
         request: Request,
     ) {
-        if self.opening.needs_takeover(&request) {
-            self.want_takeover(context.now());
+        if self.opening.needs_takeover(&request) && self.opening.want_takeover(&progress) {
+            self.refresh_at = Some(context.now());
         }
         let (opening, outbox) = (self.opening.clone(), outbox.clone());
         let deliver = async move {
@@ -229,12 +227,6 @@ impl HeldVolume {
             outbox.borrow_mut().deliver(id, is_trim, result);
         };
         context.spawn(deliver).detach();
-    }
-
-    fn want_takeover(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.wants_takeover, true) {
-            self.refresh_at = Some(now);
-        }
     }
 }
 
@@ -417,7 +409,13 @@ impl Network {
                 }
             },
             (Message::Stale, Some(held)) => held.refresh_at = Some(now),
-            (Message::TakeOver, Some(held)) => held.want_takeover(now),
+            (Message::TakeOver, Some(held)) => {
+                held.opening.want_takeover(&Progress::default());
+                held.refresh_at = Some(now);
+            }
+            (Message::WantsTakeover(answer), Some(held)) => {
+                _ = answer.send(held.opening.wants_takeover())
+            }
             (Message::Commit(done), Some(held)) => {
                 let commit = held.opening.handle.holder().map(|it| it.commit());
                 let report = async move {
@@ -468,7 +466,6 @@ impl Network {
             limiter,
             refresh_at: None,
             is_refreshing: false,
-            wants_takeover: false,
             claim: None,
             _observer: observer,
             release: None,
@@ -515,7 +512,7 @@ impl Network {
         match held.refresh_at.filter(|_| !held.is_refreshing) {
             Some(due) if due <= context.now() => {
                 (held.refresh_at, held.is_refreshing) = (None, true);
-                if held.wants_takeover && held.attachment.is_standby() {
+                if held.attachment.is_standby() && held.opening.wants_takeover() {
                     send_takeover(&self.uplink, &held.attachment);
                 } else {
                     send_petition(&self.uplink, &held.attachment, None, Petition::Refresh);
@@ -639,7 +636,8 @@ fn send_petition(
 fn send_takeover(uplink: &Uplink, attachment: &Attachment) {
     let attachment = attachment.clone();
     uplink.call_aside(move |manager| {
-        let verdict = manager.take_over(attachment.id(), attachment.volume());
+        let is_wanted = || attachment.wants_takeover();
+        let verdict = manager.take_over(attachment.id(), attachment.volume(), is_wanted);
         match &verdict {
             Ok(_) => attachment.note_takeover(),
             Err(error) => {

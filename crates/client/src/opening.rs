@@ -1,6 +1,10 @@
 //! What an attachment adds to its [`Handle`]: a standby's changes wait until it has taken the volume over.
+//!
+//! That wait can outlast the change's client, whose guest may have gone on at the old host since. So a takeover is
+//! wanted only while a change that waits for it passes its [gate](Progress::set_gate), and the change must pass that
+//! again once the old host has been fenced.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -15,6 +19,8 @@ pub(crate) struct Opening {
     pub handle: Handle,
     access: Access,
     is_standby: Cell<bool>,
+    /// The changes that wait for the takeover.
+    waiting: RefCell<Vec<Progress>>,
     changed: Signal,
 }
 
@@ -34,6 +40,7 @@ impl Opening {
             handle,
             access,
             is_standby: Cell::new(is_standby),
+            waiting: RefCell::default(),
             changed: Signal::default(),
         })
     }
@@ -51,9 +58,24 @@ impl Opening {
         self.is_standby.get() && request.is_change()
     }
 
+    /// Notes a change that waits for the takeover, and says whether it is the only one.
+    pub fn want_takeover(&self, change: &Progress) -> bool {
+        let is_first = !self.wants_takeover();
+        self.waiting.borrow_mut().push(change.clone());
+        is_first
+    }
+
+    /// Whether a change that waits for the takeover still has its client.
+    pub fn wants_takeover(&self) -> bool {
+        let mut waiting = self.waiting.borrow_mut();
+        while waiting.pop_if(|it| it.pass_gate().is_err()).is_some() {}
+        !waiting.is_empty()
+    }
+
     /// The manager has made the standby the holder, and the handle has the credentials that say so.
     pub fn handle_takeover(&self) {
         if self.is_standby.replace(false) {
+            self.waiting.take();
             self.handle.take_over();
             self.changed.notify();
         }
@@ -74,9 +96,14 @@ impl Opening {
         if self.needs_takeover(&request) {
             let has_taken_over = async {
                 self.changed.until(|| !self.is_standby.get()).await;
-                Ok(())
+                self.handle.ready().await
             };
-            first(async { Err(self.handle.ended().await) }, has_taken_over).await?;
+            let wait = first(async { Err(self.handle.ended().await) }, has_taken_over);
+            progress.unless_abandoned(wait).await?;
+        }
+        // A sharer asks later, right before it stores.
+        if self.access == Access::Exclusive {
+            progress.pass_gate()?;
         }
         self.handle.attempt(request, progress).await
     }

@@ -266,7 +266,7 @@ impl Worker {
         (write.start.refused_at).is_some_and(|it| now - it >= self.context.wait_for_room)
     }
 
-    /// A sharer's write that may store nothing more must not hold up a new connection, or the gateway's stop.
+    /// A write that may store nothing more must not hold up a new connection, or the gateway's stop.
     fn abandon_hopeless_writes(&self) {
         for write in (self.in_flight_requests.values()).chain(&self.waiting_for_room) {
             if self.sessions[&write.session]

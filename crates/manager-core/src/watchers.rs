@@ -21,6 +21,8 @@ const EPHEMERAL_GRACE: Duration = Duration::from_secs(15);
 const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
 /// A node whose watch is this late may have requests that have hung for as long.
 const MAX_LATENESS: Duration = Duration::from_secs(10);
+/// Long enough for a host of release 0.3.0, which repeats a refused takeover after half a second.
+const MAX_TAKEOVER_AGE: Duration = Duration::from_secs(2);
 const MAX_URI_BYTES: usize = 512;
 
 /// See [`Serving`].
@@ -53,6 +55,8 @@ struct Watcher {
     max_volumes: Option<u32>,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
     missed_since: Option<Instant>,
+    /// The takeovers that it has just asked for, each with its link and its time.
+    takeovers: BTreeMap<(AttachmentId, Link), Instant>,
 }
 
 #[derive(Default)]
@@ -110,6 +114,22 @@ impl Watchers {
 
     pub(crate) fn note_max_volumes(&mut self, node: &str, max_volumes: Option<u32>) {
         self.by_node.entry(node.into()).or_default().max_volumes = max_volumes;
+    }
+
+    /// Notes a standby's request to take over, and says whether it is known to be fresh.
+    ///
+    /// A request may have waited in the network, or for a paused manager, while its guest has gone back to the old
+    /// host. But a link has one request at a time, so the second on a link was sent after the answer to the first.
+    pub(crate) fn is_fresh_takeover(
+        &mut self,
+        node: &str,
+        attachment: AttachmentId,
+        link: Link,
+        now: Instant,
+    ) -> bool {
+        let takeovers = &mut self.by_node.entry(node.into()).or_default().takeovers;
+        takeovers.retain(|_, asked_at| now < *asked_at + MAX_TAKEOVER_AGE);
+        takeovers.insert((attachment, link), now).is_some()
     }
 
     /// How many attachments the node has told this process that it can serve, the oldest first.

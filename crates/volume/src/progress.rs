@@ -59,7 +59,7 @@ impl Progress {
 
     /// Has a sharer ask `may_store` right before it first sends each of the request's entries, also after a close.
     /// It must say whether the request's client is still there, and must not use this value or the volume.
-    /// A no fails the request with [`Error::ClientGone`]. A holder never asks.
+    /// A no fails the request with [`Error::ClientGone`]. A holder never asks, but a standby's caller does.
     pub fn set_gate(&self, may_store: impl Fn() -> bool + 'static) {
         self.0.borrow_mut().gate = Some(Box::new(may_store));
     }
@@ -129,7 +129,8 @@ impl Progress {
         }
     }
 
-    pub(crate) fn unless_abandoned<T>(
+    /// Waits for something that changes no byte, unless the request is [abandoned](Self::abandon).
+    pub fn unless_abandoned<T>(
         &self,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> impl Future<Output = Result<T, Error>> {

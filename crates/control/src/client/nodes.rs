@@ -163,13 +163,22 @@ impl ManagerClient {
 
     /// Makes a standby the volume's only writer. The credentials have the old one fenced. Repeating it
     /// changes nothing.
+    ///
+    /// A request can be on its way for longer than it is wanted. So the manager refuses the first, and acts only on
+    /// one that follows its refusal at once. `is_wanted` is asked between the two.
     pub fn take_over(
         &mut self,
         attachment: AttachmentId,
         volume: VolumeId,
+        is_wanted: impl FnOnce() -> bool,
     ) -> Result<Credentials, Error> {
         let request = Request::Node(NodeRequest::TakeOver { attachment, volume });
-        let signed = reply!(self.call(&request, message::PETITION_WAIT), Credentials)?;
+        let mut outcome = self.call(&request, message::PETITION_WAIT);
+        let is_deferred = |it: &Error| it.refusal() == Some(RefusalKind::Unavailable);
+        if outcome.as_ref().is_err_and(is_deferred) && is_wanted() {
+            outcome = self.call(&request, message::PETITION_WAIT);
+        }
+        let signed = reply!(outcome, Credentials)?;
         Ok(signed.verify(&self.manager.key)?)
     }
 

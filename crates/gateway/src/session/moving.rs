@@ -88,6 +88,7 @@ impl Session {
     ) -> io::Result<Self> {
         let (socket, path) = (Socket::resume(stream, state.socket)?, state.guard.path);
         let (peer, client) = Peer::identify(socket.stream(), path, state.is_guest);
+        let standby = export.attachment.is_standby().then(|| peer.clone());
         let (mut sharer, mut process) = (None, None);
         match (&export.sharers, state.doubt.filter(|_| !is_late), client) {
             (Some(sharers), Some(doubt), client) => {
@@ -126,6 +127,7 @@ impl Session {
             )),
             sharer,
             process,
+            standby,
             export: Some(export.clone()),
             ..Self::new(socket, permit, export.worker, context, Instant::now())
         })

@@ -76,6 +76,30 @@ fn a_client_that_hangs_up_is_shut_out_unless_it_has_read_its_reply_or_said_goodb
     }
 }
 
+#[test]
+fn a_goodbye_counts_though_a_reply_fails_before_it_has_been_read() {
+    for is_leaving in [false, true] {
+        let gateway = gateway(Path::Direct);
+        let mut guest = gateway.connect();
+        let write = guest.write(0);
+        assert!(store(&write));
+        if is_leaving {
+            guest
+                .client
+                .write_all(&encode(CMD_DISC, 0, 0, &[]))
+                .unwrap();
+        }
+        close(&mut guest);
+        let now = Instant::now();
+        for it in write {
+            guest.session.finish(it.ticket, Ok(Reply::Done), now);
+        }
+        guest.session.send(&gateway.context, now);
+        assert!(!guest.session.is_connected());
+        assert_eq!(is_shut_out(&gateway), !is_leaving);
+    }
+}
+
 /// The kernel tells only once that a client has left bytes unread, even to a peek.
 #[test]
 fn an_unread_reply_shuts_a_client_out_though_its_session_was_too_full_to_read_on() {

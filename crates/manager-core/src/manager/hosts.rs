@@ -235,6 +235,12 @@ impl Manager {
             }
             NodeRequest::TakeOver { attachment, volume } => {
                 self.check_attached(attachment, volume, &key)?;
+                if self.registry.attachments[&attachment].is_standby
+                    && !(self.watchers).is_fresh_takeover(&node, attachment, link, now)
+                {
+                    let message = "a standby must confirm that it still wants to take over";
+                    return Err(Refusal::new(RefusalKind::Unavailable, message));
+                }
                 let _acting = act_as(node);
                 attachments::take_over(&mut self.registry, attachment)?;
                 let is_refresh = false;

@@ -75,10 +75,21 @@ fn a_standby_gets_the_volume_only_by_taking_it_over() {
 
     let holder = world.find(A, "v").unwrap().attachment;
     let (attachment, volume) = (standby.id, standby.volume);
-    for _ in 0..2 {
-        let request = NodeRequest::TakeOver { attachment, volume };
-        world.call("b", Request::Node(request)).unwrap();
-    }
+    let request = Request::Node(NodeRequest::TakeOver { attachment, volume });
+
+    // Requests that have been long on their way do nothing, on several links or on one.
+    let link = world.post("b", request.clone());
+    assert_eq!(world.answer(link).err(), Some(RefusalKind::Unavailable));
+    let other = world.call("b", request.clone());
+    assert_eq!(other.err(), Some(RefusalKind::Unavailable));
+    world.run(std::time::Duration::from_secs(3));
+    world.post_on(link, "b", request.clone());
+    assert_eq!(world.answer(link).err(), Some(RefusalKind::Unavailable));
+    assert!(world.record("v").grants.fenced.is_empty());
+
+    world.post_on(link, "b", request.clone());
+    world.answer(link).unwrap();
+    world.call("b", request).unwrap();
     assert!(world.record("v").grants.fenced == [holder.id]);
     world.open(B, "v");
     assert_eq!(world.read(B, "v", 0), Ok(1));

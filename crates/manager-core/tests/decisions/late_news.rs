@@ -45,8 +45,11 @@ fn a_takeovers_answer_counts_though_a_server_has_shown_a_later_record() {
     let session = world.session(B, "v");
 
     let (attachment, volume) = (standby.id, standby.volume);
-    let request = NodeRequest::TakeOver { attachment, volume };
-    world.call("b", Request::Node(request)).unwrap();
+    let request = Request::Node(NodeRequest::TakeOver { attachment, volume });
+    let link = world.post("b", request.clone());
+    assert!(world.answer(link).is_err());
+    world.post_on(link, "b", request);
+    world.answer(link).unwrap();
     let answer = credentials_of(&mut world, B);
     let mut later = (*answer.volume).clone();
     later.revision += 1;

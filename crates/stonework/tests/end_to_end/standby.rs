@@ -145,6 +145,34 @@ fn the_first_write_waits_for_the_manager_and_fences_the_holder_for_good() {
     assert_eq!(back.read(98, 10).unwrap(), b"\0\0second\x07\x07");
 }
 
+#[test]
+fn a_first_write_whose_client_has_gone_takes_nothing_over_and_is_never_stored() {
+    let (cluster, mut holder) = cluster();
+    for is_paused in [false, true] {
+        stand_by(&cluster, 1).read(0, 512).unwrap();
+        let (address, mut standby) = (cluster.gateways()[1].address, None);
+        eventually("an impatient client has connected", || {
+            let patience = Duration::from_secs(2);
+            standby = stonework_lab_harness::connect(address, VOLUME, patience).ok();
+            standby.is_some()
+        });
+        match is_paused {
+            true => cluster.signal("manager", Signal::STOP).unwrap(),
+            false => cluster.kill("manager").unwrap(),
+        }
+        assert!(standby.unwrap().write(0, &[1; 4096]).is_err());
+        match is_paused {
+            true => cluster.signal("manager", Signal::CONT).unwrap(),
+            false => _ = cluster.start(&["manager"]).unwrap(),
+        }
+
+        // A new connection waits until the lost one's write has ended.
+        holder.write(0, &[2; 4096]).unwrap();
+        assert_eq!(open(&cluster, 1).unwrap().read(0, 4096).unwrap(), [2; 4096]);
+        assert!(holders(&cluster).contains(&("gateway-0".into(), Access::Exclusive)));
+    }
+}
+
 /// Only a manager takes a volume out of sole mode.
 #[test]
 fn a_standbys_first_read_only_pauses_while_no_manager_runs_and_the_holder_goes_on() {
