@@ -3,7 +3,7 @@
 
 usage: data_of_the_last_release.py database|backup|etcd [0.2]
 
-The last release, which $STONEWORK_LAST_RELEASE names, stores volumes, snapshots, clones, a shared volume and writes
+The last release, which $STONEWORK_LAST_RELEASE names, stores volumes, snapshots, clones, a shared volume, all that 0.3.0 has added, and writes
 that no commit has packed. Every node is then killed, and this build starts on the same disks. Its manager gets the old
 `database`, an old `backup` or the old rows in `etcd`. The script checks every byte against a model, writes on until
 the old segments have been cleaned, and checks again after the switch of format and another kill. With `0.2`, it
@@ -53,6 +53,7 @@ class Data:
         self.c = cluster
         self.volumes: dict[str, Volume] = {}
         self.snapshots: dict[str, bytes] = {}
+        self.trash: dict[str, Volume] = {}
 
     def create(self, name: str, size: int, *options: str) -> None:
         self.c.sh("volume", "create", name, "--size", size, *options)
@@ -157,6 +158,13 @@ def store(data: Data) -> None:
         data.attach("shared", gateway, "--mode", "shared")
     data.churn("shared")
     data.snap("shared@early")
+    if "0.2" not in sys.argv:
+        c.sh("image", "publish", "golden@image")
+        c.sh("snap", "create", "guest@set", "clone@set")
+        data.snapshots.update({f"{it}@set": bytes(data.volumes[it].contents) for it in ("guest", "clone")})
+        data.clone("guest@second", "trashed")
+        data.trash["trashed"] = data.volumes.pop("trashed")
+        c.sh("volume", "delete", "trashed")
     data.overwrite_until_cleaned("guest")
     c.sh("manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
 
@@ -219,6 +227,10 @@ def main(source: str) -> None:
             data.volumes["late"].uris.clear()
             data.attach("late", 1, "--force")
         await_manager(c)
+        c.wait(lambda: "copying" not in c.sh("image", "list"), 120)
+        for name, volume in data.trash.items():
+            c.sh("trash", "restore", name)
+            data.volumes[name] = volume
         data.check()
         say("this build reads all of it")
 

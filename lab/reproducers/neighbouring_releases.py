@@ -109,7 +109,6 @@ def refuses_to_start(c: MixedCluster, name: str) -> None:
 
 
 def check_switch_is_final(c: MixedCluster) -> None:
-    c.fails(LAST, "the releases do not match", "status")
     for name in ("s0", "manager"):
         c.stop(name)
         refuses_to_start(c, name)
@@ -157,6 +156,7 @@ def main(order: str) -> None:
 
         for guest in guests:
             guest.reconnects = True
+        c.fails(LAST, "the releases do not match", "status")
         if not STANDBYS:
             check_switch_is_final(c)
         for guest in guests:

@@ -26,6 +26,14 @@ impl FormatState {
 }
 
 impl State {
+    /// The key of the row that has the format.
+    pub const FORMAT_KEY: &[u8] = &[super::state::FORMAT];
+
+    /// The format that every node must know, by that row alone. No checksum covers this.
+    pub fn required_format(row: &[u8]) -> Option<u8> {
+        borsh::from_slice(row).ok().map(FormatState::required)
+    }
+
     pub(crate) fn format_state(&self) -> FormatState {
         let state = self.format.get(&()).copied();
         state.unwrap_or(FormatState::Confirmed(FIRST_FORMAT))

@@ -39,7 +39,7 @@ use crate::rows::{Change, LoadError, Row};
 const META_KEY: &[u8] = b"meta 9";
 
 /// Every release looks for this row before any other, so its bytes never change.
-const FORMAT: u8 = b'%';
+pub(super) const FORMAT: u8 = b'%';
 const VOLUMES: u8 = b'v';
 const UNLOGGED_ACTS: u8 = b'u';
 

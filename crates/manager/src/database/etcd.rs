@@ -411,6 +411,11 @@ impl Database for Etcd {
         (is_late && self.head.is_some() && !self.leads()).then(|| self.head_since + self.takeover)
     }
 
+    fn peek(&mut self, key: &[u8]) -> Option<Vec<u8>> {
+        let page = self.client.get(&[&self.rows, key].concat()).ok()?;
+        page.rows.into_iter().next().map(|(_, value)| value)
+    }
+
     fn load(&mut self) -> Result<Vec<Row>, DatabaseError> {
         if self.leads() {
             return match self.take_read_ahead()? {

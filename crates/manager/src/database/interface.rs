@@ -22,6 +22,11 @@ pub(crate) trait Database: Send {
         None
     }
 
+    /// One row's value, for a manager that stands by. It may be a commit behind.
+    fn peek(&mut self, _key: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Every row, as of one moment.
     fn load(&mut self) -> Result<Vec<Row>, DatabaseError>;
 

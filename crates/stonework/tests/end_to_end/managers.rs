@@ -262,6 +262,24 @@ fn no_two_managers_let_out_different_records_under_one_number() {
     load.finish();
 }
 
+/// An open bug. Such a caller tries the next address only if the link fails, or if it can decode a refusal.
+#[test]
+#[should_panic(expected = "a caller of release 0.2 never reaches the leader")]
+fn a_standby_lets_a_caller_of_release_0_2_go_on() {
+    let cluster = TestCluster::on_etcd(FLAGS);
+    let admin = NodeConfig::load(&cluster.admin_config()).unwrap();
+    let standby = MANAGERS
+        .iter()
+        .find(|&&it| it != cluster.manager_that_leads());
+    let mut link = dial(&cluster, standby.unwrap(), &admin);
+    link.send(&[10, 2, 10]).unwrap();
+    let response = link.receive(message::MAX_RESPONSE_BYTES);
+    assert!(
+        response.is_err() || response.is_ok_and(|it| it[0] == 10),
+        "a caller of release 0.2 never reaches the leader"
+    );
+}
+
 #[test]
 fn a_request_that_is_sent_again_to_the_next_leader_acts_once() {
     let cluster = TestCluster::on_etcd(FLAGS);
