@@ -378,6 +378,8 @@ impl Records {
             };
             return;
         }
+        // A copy of the state may be made after this notice, so a later wish needs its own.
+        work.notice = None;
         work.noticed
             .retain(|it| entry.deleted_snapshots.contains(it));
         if work.noticed.is_empty() && entry.is_deleting_snapshots() {

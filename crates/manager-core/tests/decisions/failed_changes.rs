@@ -5,6 +5,7 @@ use stonework_manager_core::DatabaseCopy;
 use stonework_map::{Limits, Proposal, Signed, Term, Volume};
 
 use crate::restores::is_recovering;
+use crate::snapshot_sets::{set_of, world_with_two};
 use crate::world::*;
 
 fn set_limits(limits: Limits) -> AdminRequest {
@@ -126,6 +127,30 @@ fn a_restart_knows_the_notice_of_a_change_that_was_taken_back() {
     (0..4).for_each(|index| world.servers[index].is_deaf = false);
     world.run(10 * SECOND);
     assert!(!is_recovering(&mut world));
+}
+
+#[test]
+fn the_notice_of_a_change_that_was_taken_back_serves_no_later_one() {
+    // The set keeps a petition of the host waiting, and with it all that the manager has noted of the volume.
+    let (mut world, only_ws) = world_with_two();
+    (only_ws.iter()).for_each(|&it| world.servers[it].is_deaf = true);
+    world.admin(set_of(&["v@s", "w@s"])).unwrap();
+    world.run(SECOND);
+    world.hold(A, "v");
+    world.run(SECOND);
+
+    (world.servers.iter_mut()).for_each(|it| it.disk_delay = SECOND / 10);
+    for limits in [few_requests(), Limits::default()] {
+        let request = world.stamped(set_limits(limits));
+        world.post("manager", request);
+        world.run(SECOND / 50);
+    }
+    world.run(SECOND / 2);
+    let before = world.record("v").revision;
+    let (old, new) = ("v".into(), "x".into());
+    world.admin(AdminRequest::RenameVolume { old, new }).unwrap();
+    world.run_until(|it| it.record("x").name == "x");
+    assert_eq!(world.record("x").revision, before + 2);
 }
 
 /// The notice is signed, but the limit itself reaches only s0.

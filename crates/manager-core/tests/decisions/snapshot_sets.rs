@@ -10,12 +10,12 @@ use crate::world::*;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
-fn set_of(names: &[&str]) -> AdminRequest {
+pub fn set_of(names: &[&str]) -> AdminRequest {
     AdminRequest::CreateSnapshotSet(names.iter().map(|it| it.parse().unwrap()).collect())
 }
 
 /// `a` holds `v`, and `b` holds `w`, whose log has other servers. The first block of each is full of ones.
-fn world_with_two() -> (World, Vec<usize>) {
+pub fn world_with_two() -> (World, Vec<usize>) {
     let mut world = World::with_volume(18);
     world.create_on(B, "w", 4 * MIB);
     world.write(B, "w", 0, BLOCK, 1).unwrap();
