@@ -54,13 +54,14 @@ pub(crate) fn destroy(registry: &mut Registry, proof: Proof) {
         CommandIsGone(id, pin) => (id, Some(pin), "the command that took it is gone"),
     };
     let entry = &registry.volumes[&id];
+    let is_vouched_for = !entry.needs_relearning || stonework_mutant::mutant!(calls_off_taken_sets);
     match pin {
         None if matches!(proof, DraftIsNeedless(_)) && !entry.needs_relearning => {
             audit!(INFO, volume = entry.name, reason, "deleted a volume");
             registry.want_deletion(id);
         }
         None if registry.is_purgeable(id) => crate::trash::purge(registry, id, reason),
-        Some(pin) if !entry.needs_relearning || entry.record.snapshot(pin).is_none() => {
+        Some(pin) if is_vouched_for || entry.record.snapshot(pin).is_none() => {
             audit!(
                 WARN,
                 volume = entry.name,

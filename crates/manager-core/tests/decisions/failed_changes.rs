@@ -148,7 +148,9 @@ fn the_notice_of_a_change_that_was_taken_back_serves_no_later_one() {
     world.run(SECOND / 2);
     let before = world.record("v").revision;
     let (old, new) = ("v".into(), "x".into());
-    world.admin(AdminRequest::RenameVolume { old, new }).unwrap();
+    world
+        .admin(AdminRequest::RenameVolume { old, new })
+        .unwrap();
     world.run_until(|it| it.record("x").name == "x");
     assert_eq!(world.record("x").revision, before + 2);
 }

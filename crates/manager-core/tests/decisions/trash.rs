@@ -159,7 +159,7 @@ fn an_old_state_purges_no_volume_that_has_been_restored_since() {
 
         (0..6).for_each(|it| world.kill(it));
         world.start_manager_on(copy, provenance);
-        world.run(20 * SECOND);
+        world.run(TRASH_TIME + 20 * SECOND);
         let listed = world.call("manager", Request::Admin(listing()));
         assert!(
             listed.is_err() || names(listed) == ["v"],
