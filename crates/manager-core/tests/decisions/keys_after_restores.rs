@@ -176,17 +176,24 @@ fn a_server_that_is_only_revoked_keeps_the_last_column_of_a_write() {
         }
         world.run(2 * GRACE);
 
+        let id = world
+            .server_views()
+            .iter()
+            .find(|it| it.name == "s1")
+            .unwrap()
+            .id;
+        let dropped = Vec::from_iter(world.manager.groups().flat_map(|it| it.abandoned.clone()));
+        assert!(
+            dropped.iter().all(|it| it.seat.endpoint.server != id),
+            "a promise is broken: Lost: a member that nobody has given up is dropped with its copy"
+        );
+
         match is_by_recovery {
             true => world.start(1),
             false => come_back_with_a_new_key(&mut world, 1),
         }
         world.run_until(|it| it.attach(B, "v", true).is_ok());
-        world.start_holder(B, "v");
-        world.run(2 * GRACE);
-        assert!(
-            !world.record("v").log.is_fenced,
-            "a promise is broken: Lost: no close finds the write, since a sound member was dropped"
-        );
+        world.open(B, "v");
         assert_eq!(world.read(B, "v", MIB), Ok(2));
     }
 }

@@ -161,6 +161,7 @@ fn an_old_state_with_an_open_set_destroys_none_of_its_snapshots() {
                 .iter()
                 .for_each(|it| _ = world.await_snapshots(it));
             world.unsnap(deleted);
+            world.run(5 * SECOND);
 
             world.start_manager_on(copy, provenance);
             world.run(30 * SECOND);
