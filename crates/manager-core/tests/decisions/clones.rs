@@ -319,7 +319,7 @@ fn a_holder_commits_over_a_hidden_leaf_of_the_clone_that_it_has_flattened() {
         world.run_until(|it| commit.is_finished() || it.now > end);
         assert!(
             commit.is_finished(),
-            "a promise is broken: a commit does not end"
+            "a promise is broken: Stall: a commit does not end"
         );
     }
     let firsts = [0, MIB / 2, MIB / 2 + BLOCK, MIB].map(|at| world.read(A, "guest", EDGE + at));
