@@ -319,14 +319,14 @@ fn a_change_that_rests_on_an_old_look_undoes_no_other() {
         run("volume limit vol0 --read-iops 1000");
         old
     });
-    assert_eq!(limited.unwrap_err().code(), "overtaken");
+    assert_eq!(limited.unwrap_err().code(), "conflict");
 
     run("tenant set t --quota 1G");
     let allowed = admin.change_tenant("t", |old| {
         run("tenant set t --max-volumes 5");
         Ok(old.unwrap())
     });
-    assert_eq!(allowed.unwrap_err().code(), "overtaken");
+    assert_eq!(allowed.unwrap_err().code(), "conflict");
 }
 
 #[test]
