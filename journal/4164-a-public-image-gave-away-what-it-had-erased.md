@@ -16,8 +16,8 @@ Each step follows from the state at each tick, and `publish` itself only sets th
 | Flatten each clone before it is attached | A thousand clones would take a thousand times the space |
 | Keep the copy as a hidden volume | Every list, bill and back-up would need an exception. A remnant is hidden and freed already |
 
-**The cost.** An image takes its space once more, and cannot be cloned until it is copied, which takes at least two seconds.
+**The cost.** An image takes its space once more, and cannot be cloned until it is copied, which takes several of the manager's ticks even for a small one. At first the copy was billed to each tenant that had a clone, as any remnant is. It is now billed to the image's volume while the image is public.
 
 **What stays.** A clone that was made before the upgrade, or before the image was published, inherits from the image itself until it is flattened. Its host has had the key since then. The manager does not flatten those by itself, since thousands of them could fill the disks, and a lying host would not do it anyway.
 
-**The tests.** `no_clone_inherits_what_a_public_image_had_erased`, with a mutant, and three more in `public_images.rs` for restarts, withdrawals and restores at each step.
+**The tests.** `no_clone_inherits_what_a_public_image_had_erased`, with a mutant, and four more in `public_images.rs`, for bills and for restarts, withdrawals and restores at each step.

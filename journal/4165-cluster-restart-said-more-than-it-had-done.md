@@ -12,6 +12,8 @@ The last line and `--json` now count the servers of an earlier command apart.
 
 The tester proposed that the manager give the stored run of a server that is down. A manager of 0.3.0 would not, and it leads during half of all upgrades.
 
+The command of 0.3.0 keeps these faults, so the way back in UPGRADING gives it `--afresh`.
+
 **The cost.** A server that was down, and that the admin has started by hand between two commands, is restarted once more.
 
 **The tests.** `a_server_that_only_wakes_up_does_not_count_as_restarted`, `a_restart_ends_only_when_a_rack_that_shares_nothing_with_the_first_has_caught_up`, and the way back in `neighbouring_releases.py`.

@@ -11,6 +11,6 @@ It signs no switch, since one row has no checksum, and a server would keep a fal
 
 **The cost.** Until the switch, a standby makes two reads of etcd in each 200 ms, and not one.
 
-**What stays.** The server of 0.2 is still replaced beside a standby, which loses no data. To tell it apart, a standby would have to read requests of up to 3 MiB from keys that it cannot check, in the midst of every failover of a fleet.
+**What stays.** The server of 0.2 can still be replaced beside a standby, which loses no data. To tell it apart, a standby would have to read requests of up to 3 MiB from keys that it cannot check, in the midst of every failover of a fleet.
 
 **The tests.** `a_standby_does_not_hide_that_the_leader_is_of_a_later_release`, and `neighbouring_releases.py` with `standbys`. `a_standby_lets_a_caller_of_release_0_2_go_on` is expected to fail.

@@ -48,6 +48,12 @@ impl Registry {
         Some((volume, pin?))
     }
 
+    /// The volumes that have the copies of this one's images.
+    pub(crate) fn copies_of(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
+        let images = (self.image_copies).range((volume, PinId(0))..=(volume, PinId(u64::MAX)));
+        images.filter_map(|(&image, _)| Some(self.copy_of(image)?.0))
+    }
+
     pub(crate) fn uncopied_images(&self) -> impl Iterator<Item = (VolumeId, PinId)> {
         let images = self.images.keys().copied();
         images.filter(|&it| self.is_public(it) && self.copy_of(it).is_none())
@@ -75,8 +81,8 @@ impl Registry {
     }
 
     /// Whether the pin is kept for the clones that an image may yet get.
-    pub(super) fn is_copy(&self, volume: VolumeId, pin: PinId) -> bool {
-        let image = self.volume(volume).ancestry.ancestors.last();
+    pub(crate) fn is_copy(&self, volume: VolumeId, pin: PinId) -> bool {
+        let image = (self.volumes.get(&volume)).and_then(|it| it.record.ancestry.ancestors.last());
         image.is_some_and(|it| self.image_copies.get(&(it.volume, it.pin)) == Some(&(volume, pin)))
     }
 

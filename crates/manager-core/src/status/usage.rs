@@ -15,17 +15,22 @@ const MAX_RANKED_VOLUMES: usize = 16;
 const REQUEST_COST_BYTES: u64 = 16 << 10;
 
 /// What a volume is billed for. A deleted ancestor is billed to nobody, so what it keeps for the volume counts
-/// with the volume's snapshots.
+/// with the volume's snapshots. So do the copies of its public images, which their clones do not pay for.
 pub(crate) fn billed_usage(registry: &Registry, id: VolumeId) -> VolumeUsage {
     let volume = registry.volume(id);
-    let ancestors = volume.ancestors().iter();
+    let ancestors = (volume.ancestors().iter()).filter(|it| !registry.is_copy(it.volume, it.pin));
     let deleted =
         ancestors.filter_map(|it| registry.volumes.get(&it.volume).filter(|it| it.is_deleted));
     let shares = deleted.map(|it| share_of(registry, id, &it.record));
+    let copies = registry
+        .copies_of(id)
+        .map(|it| trashed_bytes(registry.volume(it)));
 
     let usage = usage_of(volume);
     VolumeUsage {
-        snapshot_bytes: shares.fold(usage.snapshot_bytes, u64::saturating_add),
+        snapshot_bytes: shares
+            .chain(copies)
+            .fold(usage.snapshot_bytes, u64::saturating_add),
         ..usage
     }
 }

@@ -125,6 +125,22 @@ fn a_restore_leaves_nothing_of_a_copy_but_what_its_clones_need() {
 }
 
 #[test]
+fn the_copy_is_billed_to_the_image_while_that_is_public() {
+    let mut world = world_with_image();
+    let own_bytes = world.view("image").usage.snapshot_bytes;
+    clone_and_check(&mut world, "first");
+    world.run(10 * SECOND);
+    let billed =
+        |world: &mut World| ["image", "first"].map(|it| world.view(it).usage.snapshot_bytes);
+    let [images_bytes, clones_bytes] = billed(&mut world);
+    assert!(images_bytes >= own_bytes + MIB && clones_bytes == 0);
+
+    set_public(&mut world, false);
+    world.run(SECOND);
+    assert_eq!(billed(&mut world), [own_bytes, images_bytes - own_bytes]);
+}
+
+#[test]
 fn nobody_can_change_the_volume_in_which_an_image_is_copied() {
     let mut world = world_with_image();
     assert_eq!(
