@@ -16,7 +16,7 @@ use std::io;
 use stonework_map::{BLOCK_BYTES, Parts, SLOT_BYTES, SegmentId};
 use stonework_mutant::mutant;
 
-use crate::io::{Buffer, PAGE_BYTES, read_salvaging};
+use crate::io::{Buffer, PAGE_BYTES, read_at_start};
 use crate::journal::{PieceRecord, Position};
 use crate::slots::{Allocator, PartName, ProofPage, Slot, SlotFiles};
 use crate::table::Table;
@@ -89,27 +89,30 @@ impl Arrivals {
 
             let held = recorded.map(|it| it.parts).unwrap_or_default();
             let held = held.union(placed.iter().map(|&(part, _)| part).collect());
-            placed.extend(record.slots.placed(record.parts).filter(|&(part, slot)| {
-                !held.contains(part)
+            for (part, slot) in record.slots.placed(record.parts) {
+                if !held.contains(part)
                     && u64::from(slot) < extent
-                    && (is_whole(files, slot, record.name_of(part)) || mutant!(adopts_torn_parts))
+                    && (is_whole(files, slot, record.name_of(part))? || mutant!(adopts_torn_parts))
                     && allocator.claim(slot)
-            }));
+                {
+                    placed.push((part, slot));
+                }
+            }
         }
         arrived.retain(|_, (_, placed)| !placed.is_empty());
         Ok(arrived.into_values().collect())
     }
 }
 
-/// A page that cannot be read counts as torn. The journal has just been read, so the device as a whole works.
-fn is_whole(files: &SlotFiles, slot: Slot, name: PartName) -> bool {
+/// A damaged page counts as torn.
+fn is_whole(files: &SlotFiles, slot: Slot, name: PartName) -> io::Result<bool> {
     let (file, offset) = files.place_of(slot);
     let mut bytes = Buffer::zeroed(SLOT_BYTES as usize);
-    _ = read_salvaging(&*file, &mut bytes, offset);
+    read_at_start(&*file, &mut bytes, offset)?;
     let (first, leaves) = bytes.split_at(PAGE_BYTES);
-    ProofPage::parse(first, name).is_some_and(|page| {
+    Ok(ProofPage::parse(first, name).is_some_and(|page| {
         (0..page.rows)
             .zip(leaves.chunks(BLOCK_BYTES))
             .all(|(row, leaf)| page.vouches_for(row, leaf))
-    })
+    }))
 }

@@ -42,6 +42,8 @@ pub struct State {
     pub files: BTreeMap<String, Inode>,
     pub capacity_bytes: u64,
     pub fails_all_reads: bool,
+    /// The share of reads that fail at random.
+    pub flakiness: f64,
     pub fails_writes: bool,
     pub fails_writes_of_slots: bool,
     /// The size that the file system reports.
@@ -103,6 +105,7 @@ impl FakeDisk {
             files: BTreeMap::new(),
             capacity_bytes: 1 << 30,
             fails_all_reads: false,
+            flakiness: 0.0,
             fails_writes: false,
             fails_writes_of_slots: false,
             total_bytes: 64 << 20,
@@ -261,11 +264,12 @@ impl FakeFile {
 impl File for FakeFile {
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.state.lock().unwrap();
-        let fails_all_reads = state.fails_all_reads;
+        let flakiness = state.flakiness;
+        let fails = state.fails_all_reads || flakiness > 0.0 && state.random.random_bool(flakiness);
         let inode = state.file(&self.name);
         let bytes = inode.length.saturating_sub(offset).min(buffer.len() as u64);
         let numbers = pages_of(offset, bytes);
-        if fails_all_reads || inode.unreadable.range(numbers.clone()).next().is_some() {
+        if fails || inode.unreadable.range(numbers.clone()).next().is_some() {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         for (number, page) in numbers.zip(buffer.chunks_mut(PAGE_BYTES)) {

@@ -24,7 +24,9 @@ use stonework_task::Signal;
 
 use crate::arrivals::Arrived;
 use crate::contents::{Contents, StoredPiece};
-use crate::io::{Buffer, Disk, Durability, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
+use crate::io::{
+    Buffer, Disk, Durability, Lane, PAGE_BYTES, REREADS, is_out_of_space, read_at_start,
+};
 use crate::journal::{Journal, PieceRecord, Record};
 use crate::readers::Readers;
 use crate::rows::PROBES;
@@ -93,12 +95,12 @@ pub(crate) fn claim_slots(
     let (mut losers, mut unowned) = (Vec::new(), disputed.clone());
     for (segment, piece) in contents.pieces().iter() {
         for (part, slot) in piece.placed().filter(|(_, slot)| disputed.contains(slot)) {
-            let mut page = Buffer::zeroed(PAGE_BYTES);
+            let mut bytes = Buffer::zeroed(SLOT_BYTES as usize);
             if is_on_disk(slot) {
                 let (file, offset) = files.place_of(slot);
-                _ = read_salvaging(&*file, &mut page, offset);
+                read_at_start(&*file, &mut bytes, offset)?;
             }
-            if ProofPage::parse(&page, name_of(segment, &piece, part)).is_some() {
+            if ProofPage::parse(&bytes[..PAGE_BYTES], name_of(segment, &piece, part)).is_some() {
                 unowned.remove(&slot);
             } else {
                 losers.push((segment, part));
@@ -488,11 +490,14 @@ impl PartStore {
         async move {
             let is_held = || store.locate(segment, part) == Some((name, slot));
             let mut result = read.await;
-            if matches!(result, Err(Failure::Device)) {
-                if !store.probe().await || !is_held() {
-                    return Err(Unreadable::Damaged);
+            for _ in 0..REREADS {
+                if !matches!(result, Err(Failure::Checksum | Failure::Device)) || !is_held() {
+                    break;
                 }
                 result = store.read_slot(lane, name, slot, rows, None).await;
+                if matches!(result, Err(Failure::Device)) && !store.probe().await {
+                    return Err(Unreadable::Damaged);
+                }
             }
 
             match result {
@@ -533,16 +538,16 @@ impl PartStore {
         }
     }
 
-    /// Whether any of a few used slots can be read.
+    /// Whether any of a few used slots can be read steadily.
     pub async fn probe(&self) -> bool {
         let slots = self.space.sample(PROBES);
         let places = slots.iter().map(|&slot| self.files.place_of(slot));
-        let reads_any = self.disk.reads_any(places.collect()).await;
-        self.is_unreadable.set(!reads_any && !slots.is_empty());
-        reads_any
+        let is_steady = self.disk.reads_steadily(places.collect()).await;
+        self.is_unreadable.set(!is_steady && !slots.is_empty());
+        is_steady
     }
 
-    /// Whether the last [probe](Self::probe) has failed. The parts are kept, but none can be served.
+    /// Whether the last [probe](Self::probe) has failed. The parts are kept, but few or none can be served.
     pub fn is_unreadable(&self) -> bool {
         self.is_unreadable.get()
     }

@@ -11,7 +11,7 @@ use futures::future::{join_all, ready};
 use stonework_storage::{Change, Damage, Key, MAX_ROW_BYTES, Pending, Unreadable};
 
 use crate::contents::{Contents, Row};
-use crate::io::{Disk, Lane, PAGE_BYTES};
+use crate::io::{Disk, Lane, PAGE_BYTES, REREADS};
 use crate::journal::{Journal, Parsed, Parser, Position, Record, page_of};
 use crate::removals::Removals;
 use crate::scrub::Findings;
@@ -195,10 +195,14 @@ impl Rows {
         let (rows, read) = (self.clone(), self.read_pages(Lane::Prompt, span.clone()));
         async move {
             let mut pages = read.await;
-            if pages.has_failed && rows.find(key) == Some(row) {
-                rows.require_reads().await;
-                if rows.find(key) == Some(row) {
-                    pages = rows.read_pages(Lane::Prompt, span).await;
+            for _ in 0..REREADS {
+                let has_value = |it: &Parsed| it.at == row.at && it.value.is_some();
+                if pages.records.iter().any(has_value) || rows.find(key) != Some(row) {
+                    break;
+                }
+                pages = rows.read_pages(Lane::Prompt, span.clone()).await;
+                if pages.has_failed {
+                    rows.require_reads().await;
                 }
             }
 
@@ -259,7 +263,7 @@ impl Rows {
         }
     }
 
-    /// Faults the store unless some page of the journal can be read. It cannot work without its
+    /// Faults the store unless some page of the journal can be read steadily. It cannot work without its
     /// rows, and must not give them up for lost.
     async fn require_reads(&self) {
         let first = self.journal.chunks().start * self.journal.chunk_pages;
@@ -268,8 +272,8 @@ impl Rows {
         let places = pages
             .filter_map(|page| self.journal.place_of(page))
             .collect();
-        if !self.disk.reads_any(places).await {
-            self.disk.fail("all its reads".into()).await
+        if !self.disk.reads_steadily(places).await {
+            self.disk.fail("reads of its journal".into()).await
         }
     }
 }

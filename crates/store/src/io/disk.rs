@@ -24,6 +24,13 @@ use super::task::{Direction, Done, Task, TaskId, Transfer};
 use crate::error::Fault;
 use crate::options::Traffic;
 
+/// How often a read that has failed is repeated before its pages count as damaged.
+pub(crate) const REREADS: usize = 3;
+
+/// With so many, a device that fails any share of its reads at random has under one sound page in a million
+/// taken for damaged.
+const STEADY_READS: usize = 20;
+
 /// The most that the device is given of the two bulk lanes at once. More would only queue in front of
 /// the journal, whose sync also waits for all that the device has cached. It is more than the largest column, or
 /// a stream would leave the device idle from each write's end until the next turn.
@@ -249,16 +256,22 @@ impl Disk {
         done
     }
 
-    /// Whether one of these pages can be read.
+    /// Whether one of these pages can be read, and then again and again.
     ///
-    /// A device that has lost its cable fails every read, and has lost nothing. So a failed read
-    /// means damage only if it fails again after this has held of other pages.
-    pub async fn reads_any(&self, pages: Vec<Place>) -> bool {
-        for page in pages {
-            let (_, has_failed) = self.read(Lane::Prompt, page, PAGE_BYTES).await;
-            if !has_failed {
-                return true;
+    /// A device with a bad cable or controller fails some reads or all, and has lost nothing. So a read that fails
+    /// means damage only if it does so [`REREADS`] times more, and this holds after each.
+    pub async fn reads_steadily(&self, pages: Vec<Place>) -> bool {
+        let fails = async |page: &Place| self.read(Lane::Prompt, page.clone(), PAGE_BYTES).await.1;
+        for page in &pages {
+            if fails(page).await {
+                continue;
             }
+            for _ in 0..STEADY_READS {
+                if fails(page).await {
+                    return false;
+                }
+            }
+            return true;
         }
         false
     }

@@ -9,8 +9,8 @@ mod ring;
 mod task;
 
 pub(crate) use buffer::{Buffer, PAGE_BYTES};
-pub(crate) use disk::{Disk, Lane, Place, ReadMark, STREAM_TIME};
-pub(crate) use files::{Durability, File, Files, LocalFiles, is_out_of_space, read_salvaging};
+pub(crate) use disk::{Disk, Lane, Place, REREADS, ReadMark, STREAM_TIME};
+pub(crate) use files::{Durability, File, Files, LocalFiles, is_out_of_space, read_at_start};
 pub(crate) use queue::{Queue, SystemQueue};
 #[cfg(test)]
 pub(crate) use task::Direction;

@@ -10,7 +10,7 @@ use std::sync::mpsc::sync_channel;
 
 use super::chunks::{ChunkPlace, Chunks};
 use super::{Header, Parsed, Parser, Record};
-use crate::io::{Buffer, File, PAGE_BYTES, read_salvaging};
+use crate::io::{Buffer, File, PAGE_BYTES, read_at_start};
 
 /// The threads that read ahead and check pages, and how much they read at a time.
 const THREADS: usize = 8;
@@ -63,16 +63,22 @@ pub(crate) fn replay(
 
     let mut reader = Reader::new(&survey, chunk_pages, apply);
     let places: Vec<_> = chunks.places.iter().copied().collect();
-    let read =
-        |place: Option<_>| place.map(|place| read_stretch(file, chunk_pages, place, chunk_pages));
+    let read = |place: Option<_>| match place {
+        Some(place) => read_stretch(file, chunk_pages, place, chunk_pages),
+        None => Ok(Stretch::default()),
+    };
     let mut rounds = (places.chunks(CHUNKS_PER_ROUND)).map(|round| in_parallel(round, read));
     std::thread::scope(|scope| {
         // The next round is read while this one is parsed.
         let (sender, read_rounds) = sync_channel(0);
         scope.spawn(move || rounds.try_for_each(|round| sender.send(round).ok()));
-        let mut stretches = read_rounds.into_iter().flatten();
-        stretches.all(|stretch| reader.take_chunk(&stretch.unwrap_or_default()))
-    });
+        for stretch in read_rounds.into_iter().flatten() {
+            if !reader.take_chunk(&stretch?) {
+                break;
+            }
+        }
+        io::Result::Ok(())
+    })?;
     if reader.unreadable_pages > reader.sound_pages {
         return Err(fails_its_reads());
     }
@@ -97,18 +103,22 @@ fn fails_its_reads() -> io::Error {
     io::Error::other("the disk fails most reads of the journal")
 }
 
-fn read_stretch(file: &dyn File, chunk_pages: u64, place: ChunkPlace, pages: u64) -> Stretch {
+fn read_stretch(
+    file: &dyn File,
+    chunk_pages: u64,
+    place: ChunkPlace,
+    pages: u64,
+) -> io::Result<Stretch> {
     let mut bytes = Buffer::zeroed(pages as usize * PAGE_BYTES);
-    let has_failed =
-        read_salvaging(file, &mut bytes, place * chunk_pages * PAGE_BYTES as u64).is_err();
+    let has_failed = read_at_start(file, &mut bytes, place * chunk_pages * PAGE_BYTES as u64)?;
     let parse =
         |(index, page)| Header::parse(page).filter(|header| header.number % chunk_pages == index);
     let headers = (0..).zip(bytes.chunks(PAGE_BYTES)).map(parse).collect();
-    Stretch {
+    Ok(Stretch {
         bytes,
         headers,
         has_failed,
-    }
+    })
 }
 
 fn in_parallel<I: Copy + Sync, O: Send>(inputs: &[I], work: impl Fn(I) -> O + Sync) -> Vec<O> {
@@ -136,15 +146,16 @@ impl Survey {
         }
         let read = |pages| {
             move |place| {
-                let stretch = read_stretch(file, chunk_pages, place, pages);
+                let stretch = read_stretch(file, chunk_pages, place, pages)?;
                 let sound = stretch.headers.into_iter().flatten();
                 let newest = sound.max_by_key(|header| (header.run, header.number));
-                (place, newest, stretch.has_failed)
+                io::Result::Ok((place, newest, stretch.has_failed))
             }
         };
 
         let mut survey = Self::default();
-        for (place, header, _) in in_parallel(&written, read(1)) {
+        // A place whose first page fails is read again below.
+        for (place, header, _) in in_parallel(&written, read(1)).into_iter().flatten() {
             survey.note(place, header);
         }
 
@@ -160,28 +171,34 @@ impl Survey {
             let first = survey.newest.get(place);
             first.is_none_or(|header| !is_settled(header.number / chunk_pages))
         });
-        for (place, header, has_failed) in in_parallel(&written, read(chunk_pages)) {
+        for found in in_parallel(&written, read(chunk_pages)) {
+            let (place, header, has_failed) = found?;
             survey.unreadable += usize::from(has_failed && header.is_none());
             survey.note(place, header);
         }
         if survey.unreadable > survey.newest.len() {
             return Err(fails_its_reads());
         }
-        survey.find_hidden_chunks(file, chunk_pages, &written);
+        survey.find_hidden_chunks(file, chunk_pages, &written)?;
         Ok(survey)
     }
 
     /// A page that has gone astray makes its place look like a newer chunk's. So a chunk that is in use and
     /// seems to be nowhere is looked for in these places, and gets one of which it has most pages.
-    fn find_hidden_chunks(&mut self, file: &dyn File, chunk_pages: u64, places: &[ChunkPlace]) {
+    fn find_hidden_chunks(
+        &mut self,
+        file: &dyn File,
+        chunk_pages: u64,
+        places: &[ChunkPlace],
+    ) -> io::Result<()> {
         let chunk_of = |header: &Header| header.number / chunk_pages;
         let found = BTreeSet::from_iter(self.newest.values().map(chunk_of));
         let settled = self.tail..self.durable / chunk_pages;
         if settled.clone().all(|chunk| found.contains(&chunk)) {
-            return;
+            return Ok(());
         }
         for &place in places {
-            let headers = read_stretch(file, chunk_pages, place, chunk_pages).headers;
+            let headers = read_stretch(file, chunk_pages, place, chunk_pages)?.headers;
             let is_hidden = |chunk| settled.contains(&chunk) && !found.contains(&chunk);
             let hidden = Vec::from_iter(
                 headers
@@ -193,6 +210,7 @@ impl Survey {
                 self.newest.insert(place, header);
             }
         }
+        Ok(())
     }
 
     fn note(&mut self, place: ChunkPlace, header: Option<Header>) {

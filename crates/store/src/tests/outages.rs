@@ -94,3 +94,68 @@ fn a_store_that_has_failed_has_an_outage_until_it_can_write_a_slot() {
     assert_eq!((rig.outage(), rig.check_parts()), (None, 4));
     assert_eq!(rig.usage().used_slots, 4);
 }
+
+const FLAKINESSES: [f64; 5] = [0.05, 0.3, 0.5, 0.8, 0.95];
+
+/// The last of its 40 parts are only announced.
+fn rig_with_rows_and_parts() -> Rig {
+    let rig = Rig::new();
+    (0..20).for_each(|number| rig.commit(vec![put(number, noise(number, 5000))]));
+    (0..10).for_each(|number| rig.write(number, 4).unwrap());
+    rig
+}
+
+fn assert_nothing_is_lost(disk: &FakeDisk) {
+    disk.crash(false);
+    disk.state().flakiness = 0.0;
+    let rig = Rig::open(disk.clone(), Options::default()).unwrap();
+    assert!(!rig.has_lost_rows() && rig.rows().values().all(Result::is_ok));
+    assert_eq!((rig.rows().len(), rig.check_parts()), (20, 40));
+}
+
+#[test]
+fn reads_that_fail_at_random_cost_no_part() {
+    for flakiness in FLAKINESSES {
+        let rig = rig_with_rows_and_parts();
+        rig.disk.state().flakiness = flakiness;
+        (0..400).for_each(|count| _ = rig.part(count % 10, (count / 10 % 4) as u8));
+        rig.disk.state().flakiness = 0.0;
+        rig.pass(2);
+        assert_eq!((rig.outage(), rig.damage()), (None, Vec::new()));
+        assert_nothing_is_lost(&rig.disk);
+    }
+}
+
+#[test]
+fn reads_that_fail_at_random_cost_no_row() {
+    for flakiness in FLAKINESSES {
+        let mut rig = rig_with_rows_and_parts();
+        for number in 0..100 {
+            rig.disk.state().flakiness = flakiness;
+            let read = rig.block_on(rig.read_row(key(number % 20)));
+            rig.disk.state().flakiness = 0.0;
+            match read {
+                Ok(value) => assert!(value == Ok(noise(number % 20, 5000))),
+                Err(_) => rig = rig.crash(false),
+            }
+        }
+        assert_nothing_is_lost(&rig.disk);
+    }
+}
+
+#[test]
+fn a_start_whose_reads_fail_at_random_is_refused_or_has_everything() {
+    for flakiness in FLAKINESSES {
+        let disk = rig_with_rows_and_parts().disk.clone();
+        for _ in 0..30 {
+            disk.crash(false);
+            disk.state().flakiness = flakiness;
+            if let Ok(rig) = Rig::open(disk.clone(), Options::default()) {
+                disk.state().flakiness = 0.0;
+                assert!(!rig.has_lost_rows());
+                assert_eq!((rig.rows().len(), rig.check_parts()), (20, 40));
+            }
+        }
+        assert_nothing_is_lost(&disk);
+    }
+}
