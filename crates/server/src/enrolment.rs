@@ -24,6 +24,13 @@ impl EnrolmentFile {
         self.enrolment.clone()
     }
 
+    /// The disk may be another now. A restored manager could not send the enrolment again.
+    pub(crate) fn save_if_vanished(&mut self) {
+        if let Some(enrolment) = self.enrolment.take_if(|_| !self.path.exists()) {
+            self.keep(enrolment);
+        }
+    }
+
     pub(crate) fn keep(&mut self, enrolment: Signed<Enrolment>) {
         let saved = borsh::to_vec(&enrolment).and_then(|it| replace_file(&self.path, &it, 0o600));
         if let Err(error) = saved {

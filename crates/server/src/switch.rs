@@ -51,6 +51,23 @@ impl SwitchFile {
         self.floor.clone()
     }
 
+    /// The disk may be another now. If the write fails, the switch is news again.
+    pub(crate) fn save_if_vanished(&mut self) {
+        if let Some(switch) = self.saved.take_if(|_| !self.path.exists()) {
+            self.save(switch);
+        }
+    }
+
+    fn save(&mut self, switch: Signed<Switch>) {
+        match borsh::to_vec(&switch).and_then(|it| replace_file(&self.path, &it, 0o600)) {
+            Ok(()) => {
+                tracing::info!("the cluster switches to format {}", switch.claim().format);
+                self.saved = Some(switch);
+            }
+            Err(error) => tracing::warn!(%error, "cannot write {}", self.path.display()),
+        }
+    }
+
     /// Keeps a switch that the manager has told of, and shows the one that is on the disk. A write that fails
     /// is tried again at the next call.
     pub(crate) fn exchange_with(&mut self, manager: &mut ManagerClient) {
@@ -59,14 +76,7 @@ impl SwitchFile {
         let news = heard.filter(|it| Some(it.claim().format) > saved);
         if let Some(switch) = news.and_then(|it| it.clone().verify(&manager.manager_key()).ok()) {
             self.floor.0.store(switch.format, Ordering::Release);
-            let bytes = borsh::to_vec(switch.signed());
-            match bytes.and_then(|it| replace_file(&self.path, &it, 0o600)) {
-                Ok(()) => {
-                    tracing::info!("the cluster switches to format {}", switch.format);
-                    self.saved = Some(switch.signed().clone());
-                }
-                Err(error) => tracing::warn!(%error, "cannot write {}", self.path.display()),
-            }
+            self.save(switch.signed().clone());
         }
         manager.show_switch(self.saved.clone());
     }
@@ -90,5 +100,17 @@ mod tests {
         };
         assert!(matches!(load(&manager), Err(Error::LaterFormat { .. })));
         assert!(load(&NodeKey::from_seed([2; 32])).is_ok());
+    }
+
+    #[test]
+    fn a_disk_that_is_replaced_under_the_server_gets_the_switch() {
+        let (directory, manager) = (tempfile::tempdir().unwrap(), NodeKey::from_seed([1; 32]));
+        let load = || SwitchFile::load(directory.path(), &manager.public()).unwrap();
+        let (mut file, format) = (load(), FORMATS.newest);
+        file.save(Signed::new(Switch { format }, &manager));
+        std::fs::remove_file(&file.path).unwrap();
+
+        file.save_if_vanished();
+        assert!(load().saved.is_some());
     }
 }

@@ -29,6 +29,11 @@ impl ThrottleFile {
         self.bytes_per_second
     }
 
+    /// The disk may be another now, and then gets the file at the next call.
+    pub(crate) fn forget_if_vanished(&mut self) {
+        self.bytes_per_second.take_if(|_| !self.path.exists());
+    }
+
     /// After a failure, as on a full disk, the next call tries again.
     pub(crate) fn keep(&mut self, bytes_per_second: Option<u64>) {
         let saved = match bytes_per_second {

@@ -194,6 +194,11 @@ fn show(recovered: &Recovered) {
     for name in unnamed.into_iter().flatten() {
         say!("{name} has lost its name: see `stonework manager rename --help`");
     }
+    for name in &recovered.unnamed_servers {
+        say!(
+            "{name} may have lost its rack too: check `stonework server list`, and rename it with --rack"
+        );
+    }
     for name in &recovered.unheard_servers {
         say!("{name} has not sent its records, and will when it is back");
     }

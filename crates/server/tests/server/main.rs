@@ -308,6 +308,30 @@ fn a_data_directory_that_vanishes_is_an_empty_disk() {
 }
 
 #[test]
+fn a_disk_that_is_replaced_under_the_server_gets_its_enrolment_and_its_throttle() {
+    let mut rig = Rig::start(|_| {});
+    let enrolment = stonework_control::Enrolment {
+        server: stonework_map::ServerId(0),
+        key: rig.key.public(),
+        name: "s0".into(),
+        domain: "r0".into(),
+        domain_revision: 0,
+    };
+    let reports = rig.start_manager(ManagerCommands {
+        enrolment: Some(Signed::new(enrolment, &manager_key()).into()),
+        rebuild_bytes_per_second: Some(1 << 20),
+        ..ManagerCommands::default()
+    });
+    let old = reports.wait_for(|report| report.member.is_admitted).member;
+    rig.lose_disk();
+
+    reports.wait_for(|it| it.member.incarnation != old.incarnation && it.member.is_admitted);
+    for name in ["enrolment", "throttle"] {
+        assert!(rig.config.data_dir.join(name).exists(), "{name}");
+    }
+}
+
+#[test]
 fn a_revoked_key_is_refused_even_after_the_disk_has_gone() {
     let mut rig = Rig::start(|_| {});
     let mut holder = rig.client(1);
