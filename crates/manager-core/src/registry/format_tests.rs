@@ -51,9 +51,23 @@ fn the_bytes_of_origins_and_frozen_groups_are_pinned() {
     assert_eq!(state.take_changes()[..4], rows);
 }
 
-/// A row in each table.
-fn state() -> State {
+#[test]
+fn the_bytes_of_the_format_and_of_an_images_copy_are_pinned() {
     let mut state = State::of_new_cluster(key(1));
+    let (image, copy) = ((VolumeId(1), PinId(2)), (VolumeId(3), PinId(4)));
+    state.image_copies.insert(image, copy);
+
+    let words = |words: [u64; 2]| words.map(u64::to_le_bytes).concat();
+    let rows = [
+        (b"%".to_vec(), Some(vec![1, 12])),
+        ([b"C".to_vec(), words([1, 2])].concat(), Some(words([3, 4]))),
+    ];
+    assert_eq!(state.take_changes()[..2], rows);
+}
+
+/// A row in each table, of a cluster that has never been switched.
+fn state() -> State {
+    let mut state = State::load(&[], key(1)).unwrap();
     state.meta = meta();
     state.servers.insert(ServerId(1), server_entry());
     let node = NodeEntry {
