@@ -40,7 +40,7 @@ def play():
             c.start(name)
 
         if not IS_CONTROL:
-            c.wait(lambda: "put its former disk back" in admin(c, "status")[1] and len(c.servers_up()) == 6)
+            c.wait(lambda: admin(c, "status")[1].count("is back with an empty") == len(BLANK))
             say(admin(c, "status")[1])
             for index in BLANK:
                 stop(c, f"s{index}")

@@ -54,6 +54,7 @@ def play():
         os.rename(f"{c.d}/copy", f"{c.d}/disk2")
         c.start("s2")
         c.start("g0")
+        c.accept_disks(["s2"])
         c.wait(lambda: c.run("volume", "list")[0] == 0)
         for index in range(2):
             c.add_server(6 + index, f"r{index}")

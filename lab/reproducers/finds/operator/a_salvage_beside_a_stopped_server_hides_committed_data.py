@@ -39,6 +39,7 @@ def play():
             os.mkdir(f"{c.d}/disk{name[1:]}")
         for name in "s5", *BLANK:
             c.start(name)
+        c.accept_disks(BLANK)
         c.wait(lambda: "missing s0, s1;" in c.run("volume", "salvage", "v")[1].replace("s1, s0", "s0, s1"))
         time.sleep(4)
 

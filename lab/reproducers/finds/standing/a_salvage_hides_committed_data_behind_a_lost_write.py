@@ -39,6 +39,7 @@ def play():
             take_disk_out(c, index)
         for name in "s5", "s0", "s1":
             c.start(name)
+        c.accept_disks(["s0", "s1"])
         c.wait(lambda: len(c.servers_up()) == 6)
         salvage(c, [0, 1])
         c.start("g0")

@@ -40,17 +40,17 @@ def cut_power(c, unmounted):
         c.start(name)
     # The manager would not hear so many blank disks otherwise.
     c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key")
-    c.wait(lambda: len(c.servers_up()) == 6)
+    c.wait(lambda: len(c.servers_up()) + c.sh("status", check=False).count("disk that is kept out") == 6)
 
 
 def mount(c, indexes):
     for index in indexes:
         c.kill(f"s{index}")
-    c.wait(lambda: len(c.servers_up()) == 6 - len(indexes))
+    c.wait(lambda: not {f"s{index}" for index in indexes} & set(c.servers_up()))
     for index in indexes:
         put_disk_back(c, index)
         c.start(f"s{index}")
-    c.wait(lambda: len(c.servers_up()) == 6)
+    c.wait(lambda: {f"s{index}" for index in indexes} <= set(c.servers_up()))
 
 
 def play():

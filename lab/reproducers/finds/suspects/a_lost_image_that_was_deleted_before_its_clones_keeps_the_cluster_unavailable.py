@@ -35,6 +35,7 @@ def case():
         for name in nodes:
             c.start(name)
         time.sleep(4)
+        c.accept_disks(servers(3))
 
         for name in "web", "image":
             say("delete:", *c.run("volume", "delete", name, "--purge", "--wait", 1))

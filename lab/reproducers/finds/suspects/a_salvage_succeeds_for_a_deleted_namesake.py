@@ -40,6 +40,7 @@ def case():
         for name in nodes:
             c.start(name)
         time.sleep(5)
+        c.accept_disks(servers(3))
         assert needs_salvage(c)
 
         say(c.sh("volume", "salvage", NAME, "--force"))
