@@ -38,7 +38,7 @@ pub(crate) fn check(
     let entry = &registry.servers[&server];
     // A lost manager may have admitted this run, which nobody can take back.
     if report.is_admitted
-        || !entry.has_blank_disk && !entry.standing.is_other_disk(report)
+        || !entry.has_changed_disk && !entry.standing.is_other_disk(report)
         || liveness[server].has_accepted_disk(report)
         || has_room(registry, liveness, server)
     {
@@ -64,13 +64,13 @@ pub(crate) fn advice(name: &str) -> String {
 fn has_room(registry: &Registry, liveness: &Liveness, server: ServerId) -> bool {
     let own = &registry.servers[&server];
     // A marked server has its place already, unless the mark is from an outdated state.
-    let has_place = own.has_blank_disk && registry.is_current();
+    let has_place = own.has_changed_disk && registry.is_current();
     let is_rival = |&id: &ServerId| {
         let (entry, heard) = (&registry.servers[&id], &liveness[id]);
         // Any start may be on a state that lacks the marks of these.
         let is_doubtful = heard.has_kept_out_disk()
             || !heard.has_reported() && entry.address.is_some() && !mutant!(ignores_unheard_disks);
-        id != server && (entry.has_blank_disk || is_doubtful && !has_place && !entry.is_given_up)
+        id != server && (entry.has_changed_disk || is_doubtful && !has_place && !entry.is_given_up)
     };
     let faults = |group: &Group| group.code.faults() + usize::from(mutant!(more_changed_disks));
     if registry.is_current() {
@@ -95,7 +95,7 @@ pub(crate) fn note_report(
     let is_accepted = liveness[server].has_accepted_disk(report);
     liveness.let_in(server, has_changed);
     if has_changed || is_accepted {
-        mutant!(return_ends_mark => let is_accepted = is_accepted || registry.servers[&server].has_blank_disk);
+        mutant!(return_ends_mark => let is_accepted = is_accepted || registry.servers[&server].has_changed_disk);
         registry.set_changed_disk(server, !is_accepted);
     }
 }
@@ -109,7 +109,7 @@ pub(crate) fn review(registry: &mut Registry, liveness: &Liveness) {
             liveness[it].is_admitted()
                 && changed_at.is_none_or(|at| it == server || liveness[it].has_spoken_since(at))
         };
-        registry.servers[&server].has_blank_disk
+        registry.servers[&server].has_changed_disk
             && registry.is_current()
             && registry.shards_of(server).all(|group| {
                 liveness.has_been_rebuilt(registry, server, group)
@@ -124,9 +124,9 @@ pub(crate) fn review(registry: &mut Registry, liveness: &Liveness) {
 /// Whether giving the server a shard could bring two marked servers into one group.
 pub(crate) fn bars_new_shards(registry: &Registry, server: ServerId) -> bool {
     let own = &registry.servers[&server];
-    own.has_blank_disk
+    own.has_changed_disk
         && !mutant!(moves_to_changed_disks)
-        && (registry.servers.iter()).any(|(_, it)| it.has_blank_disk && it.domain != own.domain)
+        && (registry.servers.iter()).any(|(_, it)| it.has_changed_disk && it.domain != own.domain)
 }
 
 /// Takes an admin's word that the former disks of these servers will not come back. It covers only their present runs,

@@ -130,7 +130,7 @@ impl LogPlacer<'_> {
         stayers: &[ServerId],
     ) -> impl FnMut(&ServerId) -> bool {
         let servers = &self.registry.servers;
-        let is_marked = |id: &ServerId| servers.get(id).is_some_and(|it| it.has_blank_disk);
+        let is_marked = |id: &ServerId| servers.get(id).is_some_and(|it| it.has_changed_disk);
         let mut count = stayers.iter().filter(|it| is_marked(it)).count();
         let faults = volume.code.faults();
         move |server| {

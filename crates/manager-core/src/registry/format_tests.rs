@@ -179,7 +179,7 @@ fn server_entry() -> ServerEntry {
         standing,
         groups_ever: [GroupId(6)].into(),
         scrubbed: (7, 8),
-        has_blank_disk: true,
+        has_changed_disk: true,
     }
 }
 

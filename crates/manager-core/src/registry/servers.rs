@@ -176,7 +176,7 @@ impl Registry {
     }
 
     pub(crate) fn set_changed_disk(&mut self, id: ServerId, is_marked: bool) {
-        self.state.servers.edit(&id).has_blank_disk = is_marked;
+        self.state.servers.edit(&id).has_changed_disk = is_marked;
     }
 
     pub(crate) fn set_capacity(&mut self, id: ServerId, capacity: Capacity) {

@@ -173,8 +173,8 @@ pub(crate) struct ServerEntry {
     /// The number up to which it owes no scrub, and the damage that it has reported at the end of the
     /// current scrub and of those that this has replaced.
     pub(crate) scrubbed: (u64, u64),
-    /// It has come back with a blank disk, which is neither rebuilt nor accepted for good.
-    pub(crate) has_blank_disk: bool,
+    /// It is [marked](crate::changed_disks), since its disk may be standing in for another.
+    pub(crate) has_changed_disk: bool,
 }
 
 impl ServerEntry {
@@ -197,7 +197,7 @@ impl ServerEntry {
             standing: Standing::default(),
             groups_ever: BTreeSet::new(),
             scrubbed: (scrub, 0),
-            has_blank_disk: false,
+            has_changed_disk: false,
         }
     }
 

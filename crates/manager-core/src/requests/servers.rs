@@ -265,7 +265,8 @@ pub(crate) fn blockers_of_stopping(
         .flat_map(|&server| registry.groups_of(server))
     {
         let is_whole = |member| {
-            liveness.is_whole(registry, member, group) && !registry.servers[&member].has_blank_disk
+            liveness.is_whole(registry, member, group)
+                && !registry.servers[&member].has_changed_disk
         };
         check(
             format!("group {}", group.id),

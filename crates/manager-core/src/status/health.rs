@@ -366,7 +366,7 @@ impl<'a> HealthReport<'a> {
         let is_sound = |server| {
             self.is_whole(server, group)
                 && !full.contains(&server)
-                && !self.registry.servers[&server].has_blank_disk
+                && !self.registry.servers[&server].has_changed_disk
         };
         let has_sound_logs = || {
             let mut volumes = self.registry.volumes_in(group.id).live.iter();
@@ -727,14 +727,14 @@ impl<'a> HealthReport<'a> {
                        groups have reported";
         (lagging > 0)
             .then(|| format!("{doing} in {}", names::count(lagging, "group")))
-            .or(entry.has_blank_disk.then(|| waiting.into()))
+            .or(entry.has_changed_disk.then(|| waiting.into()))
     }
 
     /// Whether the server's former disk may still be put back, in words that follow its name.
     fn disk_note(&self, server: ServerId) -> Option<&'static str> {
         let changed_at = self.liveness[server].disk_changed_at;
         let is_recent = changed_at.is_some_and(|at| self.liveness.now() - at < NEW_DISK_NOTED_FOR);
-        if self.registry.servers[&server].has_blank_disk || self.liveness.is_kept_out(server) {
+        if self.registry.servers[&server].has_changed_disk || self.liveness.is_kept_out(server) {
             return Some(
                 "is back with an empty or different disk; if that was not meant, check its mount",
             );
