@@ -2,8 +2,8 @@
 //!
 //! **Problem.** A commit costs the manager a record, and its host and servers as much as ten small writes. If every
 //! volume of a fleet that is written to made one each minute, those would be most of the manager's work. The timer
-//! bounds nothing that a close needs, since the log's quota does that. But servers that lie in turn count together
-//! until a commit, and readers need a manager until there is one.
+//! bounds nothing that a close needs, since the log's quota does that. A holder guards against servers that lie in turn
+//! by itself, with a recheck in each minute. But readers need a manager until there is a commit.
 //!
 //! **Rule.** The timer stays at a minute for as long as the manager easily bears that, and for any volume that has a
 //! reader. Beyond that it grows with the number of volumes, up to ten minutes.

@@ -5,6 +5,7 @@ pub mod budget;
 pub mod litter;
 pub mod log_book;
 pub mod log_change;
+pub mod recheck;
 pub mod shared;
 pub mod tenure;
 pub mod throttle;

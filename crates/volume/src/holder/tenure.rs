@@ -23,6 +23,9 @@ use crate::space::{Effort, Space};
 use crate::writing::writer::Writer;
 use crate::{Error, Progress};
 
+/// A recheck that takes longer than this fraction of its interval gives way to a commit.
+const RECHECK_FRACTION: u32 = 12;
+
 /// Runs one generation's writes, commits and petitions for room, side by side.
 pub struct Tenure {
     shared: Rc<Shared>,
@@ -200,7 +203,8 @@ impl Tenure {
 
     /// Does the generation's work, until it is dropped.
     pub async fn run<Never>(&self) -> Never {
-        first(self.write(), first(self.commit(), self.ask_for_room())).await
+        let chores = first(self.ask_for_room(), self.recheck());
+        first(self.write(), first(self.commit(), chores)).await
     }
 
     async fn write<Never>(&self) -> Never {
@@ -429,6 +433,52 @@ impl Tenure {
         self.committed.set(number);
         self.decided.notify();
         shared.work.notify();
+    }
+
+    /// Has the uncommitted changes [rechecked](crate::holder::recheck) for as long as their commit is put off.
+    async fn recheck<Never>(&self) -> Never {
+        let (context, interval) = (self.shared.context(), self.shared.tuning().commit_after);
+        let since = || self.writer.borrow().load().active.since;
+        loop {
+            let is_put_off = || self.shared.session().credentials().demands.commit_delay_seconds > 0;
+            self.shared.session().changed().until(is_put_off).await;
+            self.progress.until(|| since().is_some()).await;
+            let oldest = since();
+            let rechecks = async {
+                let mut due = oldest.expect("there is a change") + interval;
+                loop {
+                    context.sleep_until(due).await;
+                    due = context.now() + interval;
+                    let attempt = self.recheck_once();
+                    if context.timeout(interval / RECHECK_FRACTION, attempt).await != Some(true) {
+                        self.commit_all().await;
+                    }
+                }
+            };
+            let began_commit_at = self.began_commit_at.get();
+            let has_commit_begun =
+                || since() != oldest || self.began_commit_at.get() != began_commit_at;
+            first(self.progress.until(has_commit_begun), rechecks).await;
+        }
+    }
+
+    /// Whether a commit can wait for another interval.
+    async fn recheck_once(&self) -> bool {
+        mutant!(no_recheck => return true);
+        let earlier = self.writer.borrow().book().last_number();
+        self.pack();
+        let (packed, logged_blocks) = {
+            let writer = self.writer.borrow();
+            (writer.book().last_number(), writer.load().logged_blocks)
+        };
+        let is_acknowledged = || self.writer.borrow().book().acknowledged_below() > packed;
+        self.progress.until(is_acknowledged).await;
+
+        let recheck = self.writer.borrow().recheck(earlier);
+        match recheck {
+            Some(recheck) => recheck.await && logged_blocks == 0,
+            None => false,
+        }
     }
 
     async fn ask_for_room<Never>(&self) -> Never {

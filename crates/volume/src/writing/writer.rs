@@ -22,6 +22,7 @@ use stonework_wire::Priority;
 
 use crate::holder::backlog::{Batch, Next};
 use crate::holder::log_book::{Kind, LogBook};
+use crate::holder::recheck::Notices;
 use crate::writing::append::{PlainEntry, append};
 use crate::writing::buffer::Buffer;
 use crate::writing::entry::{Body, History, Payload, Placed};
@@ -155,6 +156,7 @@ pub struct Writer {
     pub appender: Appender,
     buffer: Buffer,
     book: LogBook,
+    notices: Notices,
     load: Load,
     changes: BTreeMap<u64, Change>,
     steps: FuturesUnordered<Abortable<LocalBoxFuture<'static, (u64, Event)>>>,
@@ -174,6 +176,7 @@ impl Writer {
             appender: Appender::new(segments.session(), &volume.log),
             buffer: Buffer::default(),
             book: LogBook::new(volume.mark.number),
+            notices: Notices::default(),
             load: Load::default(),
             changes: BTreeMap::new(),
             steps: FuturesUnordered::new(),
@@ -351,6 +354,7 @@ impl Writer {
             runs,
             drop_through: self.book.drop_through(),
         };
+        self.notices.note(&entry, body.segments());
         let appended = append(self.segments.session(), &self.appender, entry);
         let step = self.await_step(number, appended.map(|()| Event::Appended));
         self.changes.get_mut(&number).expect("it has begun").step = Some(step);
@@ -421,6 +425,11 @@ impl Writer {
         change.tickets.into_iter().for_each(Ticket::finish);
     }
 
+    /// See [`Notices::recheck`].
+    pub fn recheck(&self, through: u64) -> Option<impl Future<Output = bool> + use<>> {
+        (self.notices).recheck(self.segments.session(), &self.appender, through)
+    }
+
     /// Takes the number of a commit, which follows a pack of all that has been logged.
     pub fn freeze(&mut self) -> u64 {
         assert_eq!(self.load.logged_blocks, 0);
@@ -468,6 +477,7 @@ impl Writer {
         }
         self.buffer.retire();
         self.book.retire(commit);
+        self.notices.retire(commit);
         self.load.frozen = Tally::default();
         self.appender.follow(log);
     }

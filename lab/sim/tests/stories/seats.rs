@@ -244,6 +244,28 @@ fn a_late_entry_does_not_convict_its_holder_at_a_member_that_has_another_positio
 }
 
 #[test]
+fn an_entry_that_is_sent_again_does_not_convict_its_holder_at_a_member_with_another_position() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        // After so slow a quorum, the holder listens for the last member for seconds.
+        let late = story.delay(Site::Append, [5], |story| {
+            let slow = story.hold(Site::Append, 0..5);
+            story.write(holder, 0);
+            story.wait(3);
+            story.go(slow);
+        });
+        story.place_logs_on([0, 1, 2, 3, 4, 6]);
+        story.reseat([5]);
+        story.place_logs_on([1, 2, 3, 4, 5, 6]);
+        story.reseat([0]);
+        story.write(holder, 1);
+        story.lose(late);
+        story.redial([5]);
+        story.wait(5);
+    });
+}
+
+#[test]
 fn a_leaver_drops_the_entries_that_a_liar_has_left_above_its_commit() {
     Story::tell(|story| {
         let liar = story.lying_holder();
