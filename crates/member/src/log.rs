@@ -205,10 +205,9 @@ impl Log {
         call.require_well_formed(charge_bytes <= charge(code, EntryHeader::MAX_PAYLOAD_BYTES))?;
         call.require_well_formed(!matches!(header.kind, EntryKind::Shared(_)))?;
         if seal.check(code, position, fragment.clone()).is_err() {
-            // The fragment may be for a position that the member had earlier.
-            call.require(
-                call.revision >= record.log.seated_at(position) || mutant!(convicts_late_entries),
-            )?;
+            // The fragment may be for a position that the member had earlier. It then precedes the commit that changed
+            // the seat. The request's revision does not tell, since a repeat has its sender's newest.
+            call.require(header.number > record.mark.number || mutant!(convicts_late_entries))?;
             return Err(call.convict(Misbehaviour::InconsistentWrite));
         }
 
