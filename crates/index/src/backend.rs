@@ -1,8 +1,8 @@
 //! All that the index asks of servers, so that tests can play thousands of commits without them.
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use stonework_catalog::Catalogs;
 use stonework_map::{
     CatalogChange, CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, VolumeId,
@@ -16,6 +16,21 @@ pub(crate) type Attempt<'a, T> = LocalBoxFuture<'a, Result<T, Unavailable>>;
 /// Mostly the methods of [`Segments`] and [`Catalogs`] that have these names.
 pub(crate) trait Backend {
     fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified>;
+
+    /// Like [`Self::put`]. Pages may be repeated.
+    fn put_pages(&self, mark: Mark, pages: Bytes) -> LocalBoxFuture<'static, Certified> {
+        self.put(mark, vec![pages])
+    }
+
+    /// Like [`Self::read`], for what [`Self::put_pages`] has stored.
+    fn read_pages<'a>(
+        &'a self,
+        line: &'a Line,
+        blocks: &'a [u16],
+        priority: Priority,
+    ) -> Attempt<'a, Vec<Bytes>> {
+        self.read(line, blocks, priority)
+    }
 
     fn free_parts(&self) -> u64;
 
@@ -55,6 +70,20 @@ pub(crate) struct Servers {
 impl Backend for Servers {
     fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified> {
         (self.segments.put(mark, data, Priority::Background)).boxed_local()
+    }
+
+    fn put_pages(&self, mark: Mark, pages: Bytes) -> LocalBoxFuture<'static, Certified> {
+        self.put(mark, self.segments.repeat(pages))
+    }
+
+    fn read_pages<'a>(
+        &'a self,
+        line: &'a Line,
+        blocks: &'a [u16],
+        priority: Priority,
+    ) -> Attempt<'a, Vec<Bytes>> {
+        let repeated = move |_| self.segments.read_repeated(line, blocks, priority);
+        (self.read(line, blocks, priority).or_else(repeated)).boxed_local()
     }
 
     fn free_parts(&self) -> u64 {

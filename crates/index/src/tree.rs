@@ -247,7 +247,7 @@ impl Tree {
 
         let blocks = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
         let blocks: Vec<_> = blocks.map(|block| block as u16).collect();
-        let attempt = || self.backend.read(&line, &blocks, priority);
+        let attempt = || self.backend.read_pages(&line, &blocks, priority);
         let data = self.retry(attempt).await.concat();
         let bytes = &data[range.start % BLOCK_BYTES..][..range.len()];
         Page::parse(bytes.into(), pointer.segment, pointer.site.level)

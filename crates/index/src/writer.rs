@@ -413,7 +413,7 @@ impl<'a> Writer<'a> {
         let mut buffer = std::mem::take(&mut self.buffer);
         buffer.resize(buffer.len().next_multiple_of(BLOCK_BYTES), 0);
         let buffer = bytes::Bytes::from(buffer);
-        let stored = self.tree.backend.put(self.mark, vec![buffer.clone()]).await;
+        let stored = self.tree.backend.put_pages(self.mark, buffer.clone()).await;
 
         let segment = stored.line.segment;
         for site in self.sites.drain(..) {

@@ -10,6 +10,7 @@ mod images;
 mod peers;
 mod put;
 mod read;
+mod repeat;
 mod space;
 
 use std::cell::RefCell;

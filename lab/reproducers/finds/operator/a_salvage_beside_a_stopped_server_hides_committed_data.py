@@ -23,7 +23,9 @@ def play():
         assert not Nbd(c.volume("v", "16M")).write(0, OLD * 8)
         c.sh("volume", "detach", "v")
         c.wait_ok()
-        uri = c.attach_unchanged("v")
+        uri = c.attach("v")
+        assert not Nbd(uri).write(15 * M, NEW[:4096])
+        c.wait_ok()
 
         c.kill("s5")
         c.wait(lambda: "missing from the log" in c.sh("status", check=False))

@@ -15,6 +15,7 @@ from standing_kit import (
     IS_CONTROL,
     NEW,
     OLD,
+    attach,
     commit_old_data,
     main,
     read,
@@ -26,7 +27,7 @@ from standing_kit import (
 def play():
     with Cluster(capacity=[DISK_BYTES] * 6) as c:
         commit_old_data(c)
-        uri = c.attach_unchanged("v")
+        uri = attach(c)
         if not IS_CONTROL:
             c.kill("s5")
         c.die_before_commit(uri, 0, NEW)
