@@ -22,6 +22,8 @@ use stonework_mutant::mutant;
 use stonework_task::{Round, Session, Task, first};
 use stonework_wire::{Body, Priority, Reply};
 
+use crate::isolation::Lease;
+
 /// Each member that is asked costs a wake-up at both ends, so only 2f+1 are counted on at first. The others
 /// are asked when those have taken this many times as long as usual, within these bounds.
 const PATIENCE_FACTOR: u32 = 3;
@@ -41,6 +43,7 @@ struct State {
     unsent: RefCell<Option<WeakShared<Task<()>>>>,
     /// Whether that check covers only one.
     is_lone: Cell<bool>,
+    lease: Lease,
 }
 
 /// The fence checks of one log. Cheap to clone.
@@ -57,6 +60,7 @@ impl FenceCheck {
             usual: Default::default(),
             unsent: RefCell::new(None),
             is_lone: Cell::new(false),
+            lease: Lease::new(session),
         }))
     }
 
@@ -89,6 +93,8 @@ impl FenceCheck {
         }
 
         let (since, began) = (context.send_mark(), context.now());
+        // The answers to this count for the check too.
+        self.0.lease.require(session, *log).await;
         let needed =
             session.volume().code.log().witnesses() - usize::from(mutant!(few_confirmations));
         let has_confirmed = |server: &ServerId| confirmations.has_confirmed(*server, *log, since);
@@ -105,7 +111,9 @@ impl FenceCheck {
         let (order, expected) = self.rank();
         let asked = expected..needed.max(expected);
         let mut round = session.round(Priority::Guest);
-        self.ask(&mut round, order[asked.clone()].iter().copied());
+        if !is_done() {
+            self.ask(&mut round, order[asked.clone()].iter().copied());
+        }
 
         let usual = &usual[usize::from(expected > 0)];
         let patience = (usual.get() * PATIENCE_FACTOR).clamp(MIN_PATIENCE, MAX_PATIENCE);

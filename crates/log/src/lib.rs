@@ -15,6 +15,7 @@ mod current;
 mod decide;
 mod fence_check;
 mod findings;
+mod isolation;
 mod laggards;
 mod lookout;
 mod recover;

@@ -10,6 +10,7 @@ use stonework_task::{Session, first};
 use stonework_wire::{Body, EntryHeader, EntryKind, EntryName, Reply};
 
 use crate::decide::{Asker, Inquiry, Tally};
+use crate::isolation::outlast_lease;
 
 /// The entries that are fetched side by side.
 const WINDOW: usize = 64;
@@ -56,6 +57,7 @@ async fn decide_all(session: &Session, volume: &Volume) -> (Vec<Recovered>, BTre
     };
 
     let listers = list(&closer, volume.mark.number).await;
+    outlast_lease(session, volume).await;
     let needed = closer.code().data() + usize::from(mutant!(many_listers));
     let mut listed: Vec<_> = listers
         .iter()

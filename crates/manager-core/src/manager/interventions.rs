@@ -20,6 +20,8 @@ pub enum Intervention {
     Replace(GroupId, Position, ServerId),
     /// Take the server to be down, and to have been given up by an admin.
     GiveUp(ServerId),
+    /// Take these members of the log to be down, and have the volume salvaged without them.
+    Salvage(VolumeId, Vec<ServerId>),
     /// Demand a new log.
     RetireLog(VolumeId),
     /// Demand a commit that gives up the seats of these members, whatever has been demanded before.
@@ -74,6 +76,13 @@ impl Manager {
             Intervention::GiveUp(server) => {
                 self.liveness.mark_down(server);
                 registry.give_up_server(server);
+            }
+            Intervention::Salvage(id, servers) => {
+                servers.iter().for_each(|&it| self.liveness.mark_down(it));
+                let log = &registry.volume(id).log;
+                let seats = servers.iter().filter_map(|&it| log.seat_of(it));
+                let lost = seats.map(|(position, _)| position).collect();
+                registry.want_salvage(id, lost);
             }
             Intervention::RetireLog(id) if is_known(id) => registry.want_new_log(id),
             Intervention::Reseat(id, leavers)
