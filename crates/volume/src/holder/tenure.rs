@@ -440,7 +440,14 @@ impl Tenure {
         let (context, interval) = (self.shared.context(), self.shared.tuning().commit_after);
         let since = || self.writer.borrow().load().active.since;
         loop {
-            let is_put_off = || self.shared.session().credentials().demands.commit_delay_seconds > 0;
+            let is_put_off = || {
+                self.shared
+                    .session()
+                    .credentials()
+                    .demands
+                    .commit_delay_seconds
+                    > 0
+            };
             self.shared.session().changed().until(is_put_off).await;
             self.progress.until(|| since().is_some()).await;
             let oldest = since();
