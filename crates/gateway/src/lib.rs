@@ -60,7 +60,8 @@ use budget::Budget;
 pub use config::{Config, DEFAULT_SOCKET_DIR, TlsConfig};
 pub use error::Error;
 use exports::Exports;
-use handover::{Handover, Parts, Terms};
+pub use handover::keep;
+use handover::{Handover, Parts, Terms, parking};
 use listener::{Listener, Step};
 use served::{Custody, Served, SharedServed};
 use session::SessionContext;
@@ -76,6 +77,9 @@ const METRICS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Runs a gateway until `shutdown` is set, or a successor has taken over. At a shutdown, the requests in progress
 /// get a few seconds to end. Any others go unanswered, so their clients send them again.
+///
+/// To keep sharers' connections open, it may then start this program as `PROGRAM keep-connections STATE_DIR`, which
+/// must call [`keep`].
 pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     serve(&config, &shutdown, None)
 }
@@ -160,23 +164,17 @@ fn serve(
         workers: pool.workers(),
         connections: pool.connection_table(),
         sockets: listener.sockets(),
-        manager: manager.clone(),
+        manager,
         is_stopping: Arc::default(),
     };
-    let watcher = Watcher::new(
-        manager,
-        key.public(),
-        exports.clone(),
-        served,
-        pool.workers(),
-        &listener,
-        config,
-    )
-    .start()?;
+    if custody == Custody::This {
+        served.lock().parked = parking::collect(&config.state_dir());
+    }
+    let watcher = Watcher::new(&parts, key.public(), &listener, config).start()?;
     let mut handover = Handover::start(
         config,
         (terms, agreement),
-        parts,
+        parts.clone(),
         &listener,
         inherited.clone(),
     )?;
@@ -205,8 +203,14 @@ fn serve(
         Ok(step)
     });
     drop(metrics);
+    let is_replaced = handover.is_replaced();
     let result = result.and(handover.finish());
-    pool.wind_down();
+    // A worker that has failed would never answer.
+    let parks = !is_replaced && !pool.has_failed();
+    pool.wind_down(|| if parks { parts.count_parkable() } else { 0 });
+    if parks {
+        parts.park();
+    }
     exports.close();
     drop(pool);
     result

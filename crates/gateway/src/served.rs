@@ -12,6 +12,7 @@ use stonework_map::{Access, Credentials};
 use stonework_nbd::Slot;
 
 use crate::exports::{Export, Exports, TOO_MANY_VOLUMES};
+use crate::handover::parking::Parked;
 use crate::state_dir::StateDir;
 use crate::worker_handle::{WorkerCommand, WorkerHandle};
 
@@ -41,6 +42,7 @@ pub(crate) struct Served {
     workers: Arc<[WorkerHandle]>,
     pub state_dir: StateDir,
     pub custody: Custody,
+    pub parked: Parked,
     /// The manager's last list.
     listed: Vec<control::Attachment>,
     /// An attachment stays here while it is listed, even after it has been fenced. Otherwise this
@@ -60,6 +62,7 @@ impl Served {
             workers,
             state_dir,
             custody,
+            parked: Parked::new(),
             listed: Vec::new(),
             open: BTreeMap::new(),
         }
@@ -99,6 +102,7 @@ impl Served {
         if let Some(control::Attachment { name, .. }) = refused.last() {
             tracing::error!(volume = name, "cannot serve {name}: {TOO_MANY_VOLUMES}");
         }
+        (self.parked).retain(|id, _| list.iter().any(|it| it.id == *id));
         self.listed = list.to_vec();
         self.publish();
     }

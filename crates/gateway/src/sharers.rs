@@ -4,10 +4,11 @@
 //! **Invariant.** The file has a connection's note before any of its writes is stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use stonework_control::ShutOut;
 use stonework_nbd::{Client, Doubts, Slot, SuspendedDoubt, Verdict};
@@ -32,6 +33,8 @@ pub(crate) enum Denial {
 /// The clients of one shared attachment.
 pub(crate) struct Sharers {
     volume: String,
+    /// The notes of the [parked](crate::handover::parking) connections whose clients were writing.
+    parked_path: PathBuf,
     table: Mutex<Table>,
 }
 
@@ -50,7 +53,17 @@ impl Sharers {
     }
 
     pub fn open_for(path: &Path, volume: &str, arriving: &[Slot]) -> io::Result<Arc<Self>> {
-        let (file, notes) = DoubtFile::open(path, &peer::boot()?)?;
+        let (file, mut notes) = DoubtFile::open(path, &peer::boot()?)?;
+        let parked_path = path.with_extension(crate::state_dir::PARKED);
+        if arriving.is_empty() && parked_path.try_exists()? {
+            let (_, lost) = DoubtFile::open(&parked_path, &peer::boot()?)?;
+            notes.resize(notes.len().max(lost.len()), None);
+            for (slot, note) in lost.into_iter().enumerate().filter(|it| it.1.is_some()) {
+                file.write(slot, note.as_ref())?;
+                notes[slot] = note;
+            }
+            fs::remove_file(&parked_path)?;
+        }
         let doubts = Doubts::restore(notes);
         for (_, client) in doubts
             .shut_out()
@@ -65,7 +78,11 @@ impl Sharers {
             noted: BTreeSet::new(),
             peers,
         });
-        Ok(Arc::new(Self { volume, table }))
+        Ok(Arc::new(Self {
+            volume,
+            parked_path,
+            table,
+        }))
     }
 
     /// Whether the file has been left to another process.
@@ -103,6 +120,7 @@ impl Sharers {
                     sharers,
                     slot,
                     peer,
+                    has_written: false.into(),
                 }));
             }
             Verdict::Wait => return Err(Denial::Wait),
@@ -133,12 +151,35 @@ impl Sharers {
             sharers,
             slot,
             peer,
+            has_written: true.into(),
         })
     }
 
     /// Leaves the file, with its notes, to the process that the connections move to.
     pub fn leave(&self) {
         self.table().file.leave();
+    }
+
+    /// The same for connections that are parked. The clients of `writers` are shut out if those are lost.
+    pub fn park(&self, writers: &[Slot]) {
+        let mut table = self.table();
+        let note = |&slot: &Slot| {
+            let client = Some(table.doubts.client(slot));
+            let parked = peer::boot().and_then(|it| DoubtFile::open(&self.parked_path, &it));
+            // On a full disk, the first file still has room for the note.
+            (parked.and_then(|(file, _)| file.write(slot, client)))
+                .or_else(|_| table.file.write(slot, client))
+        };
+        if let Err(error) = writers.iter().try_for_each(note) {
+            tracing::error!(%error, "cannot write to `state_dir`");
+        }
+        table.file.leave();
+    }
+
+    /// The parked connections are about to be resumed.
+    pub fn forget_parked(&self) {
+        // Notes that stay shut their clients out at the next start, which is safe.
+        let _ = fs::remove_file(&self.parked_path);
     }
 
     fn table_without_exited(&self) -> MutexGuard<'_, Table> {
@@ -160,9 +201,18 @@ pub(crate) struct Sharer {
     sharers: Arc<Sharers>,
     slot: Slot,
     pub peer: Peer,
+    /// Whether any of its writes may have been stored, by this process or an earlier one.
+    has_written: AtomicBool,
 }
 
 impl Sharer {
+    /// Whether its client could be amid a write of several pieces, and is on this host.
+    pub fn is_parkable(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed)
+            && self.ask(|it, slot| !it.client(slot).is_remote())
+            && !self.peer.has_hung_up()
+    }
+
     /// Whether the client has said that its guest ends with it.
     pub fn is_guest(&self) -> bool {
         self.ask(|it, slot| matches!(it.client(slot), Client::Guest(_)))
@@ -203,7 +253,9 @@ impl Sharer {
                 // No new connection is judged between the kernel's answer and the note.
                 let may_store =
                     |it: &mut Doubts, slot| it.may_store(slot, write, sharer.peer.listens());
-                sharer.tell(may_store) == Some(true)
+                let is_open = sharer.tell(may_store) == Some(true);
+                sharer.has_written.fetch_or(is_open, Ordering::Relaxed);
+                is_open
             })
         }
     }

@@ -1,7 +1,7 @@
 //! The files in which the gateway keeps, for its next process, what it knows of each attachment's clients.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -13,6 +13,22 @@ use crate::sole_writer::SoleWriter;
 
 const DOUBTS: &str = "doubts";
 const WRITER: &str = "writer";
+pub(crate) const PARKED: &str = "parked";
+
+/// Removes the notes of all [parked](crate::handover::parking) connections, whose clients have hung up by themselves.
+pub(crate) fn forget_parked(state_dir: &Path) {
+    remove_files(state_dir, &[PARKED], &BTreeSet::new());
+}
+
+fn remove_files(directory: &Path, extensions: &[&str], kept: &BTreeSet<PathBuf>) {
+    let entries = fs::read_dir(directory).into_iter().flatten();
+    for path in entries.flatten().map(|entry| entry.path()) {
+        let is_own = (path.extension()).is_some_and(|it| extensions.iter().any(|own| it == *own));
+        if is_own && !kept.contains(&path) {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
 
 /// Also has the [`Sharers`] of all attachments. Each outlasts its attachment's exports, of which there may be several in turn.
 pub(crate) struct StateDir {
@@ -44,18 +60,10 @@ impl StateDir {
     /// Removes the files of all other attachments, including those that ended while no gateway ran, and the
     /// ledgers of release 0.2.
     pub fn retain(&mut self, attachments: &[Attachment]) {
-        let paths_of = |it| [DOUBTS, WRITER].map(|extension| self.path_of(it, extension));
+        let paths_of = |it| [DOUBTS, WRITER, PARKED].map(|extension| self.path_of(it, extension));
         let paths = BTreeSet::from_iter(attachments.iter().flat_map(paths_of));
         self.open.retain(|path, _| paths.contains(path));
-
-        let entries = fs::read_dir(&self.path).into_iter().flatten();
-        for path in entries.flatten().map(|entry| entry.path()) {
-            let is_own =
-                (path.extension()).is_some_and(|it| it == DOUBTS || it == WRITER || it == "ledger");
-            if is_own && !paths.contains(&path) {
-                let _ = fs::remove_file(path);
-            }
-        }
+        remove_files(&self.path, &[DOUBTS, WRITER, PARKED, "ledger"], &paths);
     }
 
     fn path_of(&self, attachment: &Attachment, extension: &str) -> PathBuf {

@@ -111,13 +111,14 @@ impl WorkerPool {
         }
     }
 
-    /// Lets the connections answer the requests that they have in hand, and waits for that a while.
-    pub fn wind_down(&self) {
+    /// Lets the connections answer the requests that they have in hand, and waits for that a while. It does not wait
+    /// for as many connections as are `staying`.
+    pub fn wind_down(&self, staying: impl Fn() -> usize) {
         for handle in self.workers.iter() {
             handle.send(WorkerCommand::WindDown);
         }
         let began = Instant::now();
-        while self.connections.count() > 0 && began.elapsed() < MAX_WIND_DOWN {
+        while self.connections.count() > staying() && began.elapsed() < MAX_WIND_DOWN {
             thread::sleep(WIND_DOWN_POLL_INTERVAL);
         }
     }

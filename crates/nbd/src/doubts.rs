@@ -284,6 +284,13 @@ impl Doubts {
         self.entry_mut(slot).is_winding_down = true;
     }
 
+    /// The connection is to end while its client may be between two pieces of one write, and could repeat them all.
+    pub fn handle_interruption(&mut self, slot: Slot) {
+        if !self.is_leaving(slot) {
+            self.entry_mut(slot).state = State::Replying;
+        }
+    }
+
     /// The connection has ended, and stores nothing more.
     pub fn close(&mut self, slot: Slot) {
         match self.entry(slot).is_in_doubt() && !mutant!(shuts_nobody_out) {

@@ -168,6 +168,23 @@ pub struct Ticket {
     pub(crate) length_bytes: u32,
 }
 
+impl Ticket {
+    /// Appends the request as its client sent it. Only a write's `data` is part of that.
+    pub fn put_request(&self, data: &[u8], output: &mut Vec<u8>) {
+        output.extend(crate::wire::REQUEST_MAGIC.to_be_bytes());
+        output.extend([self.flags, self.kind].map(u16::to_be_bytes).as_flattened());
+        output.extend(
+            [self.cookie, self.offset]
+                .map(u64::to_be_bytes)
+                .as_flattened(),
+        );
+        output.extend(self.length_bytes.to_be_bytes());
+        if self.kind == crate::wire::CMD_WRITE {
+            output.extend(data);
+        }
+    }
+}
+
 /// A stretch of an export that is all data or all hole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {

@@ -132,6 +132,9 @@ enum Command {
     /// Write the man pages to a directory
     #[command(hide = true)]
     Manual { directory: PathBuf },
+    /// Hold a stopped gateway's connections open for the next one
+    #[command(hide = true)]
+    KeepConnections { state_dir: PathBuf },
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -172,6 +175,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Manager(arguments) => manager::run(arguments),
         Command::Server(arguments) => server::run(arguments),
         Command::Gateway(arguments) => roles::run_gateway(arguments),
+        Command::KeepConnections { state_dir } => Ok(stonework_gateway::keep(&state_dir)?),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Completions { shell } => manual::completions(Arguments::command(), shell),
         Command::Manual { directory } => manual::pages(Arguments::command(), &directory),

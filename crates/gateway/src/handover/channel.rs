@@ -15,7 +15,7 @@ use rustix::net::{
 use super::messages::Message;
 
 /// The kernel's limit for one message.
-const MAX_DESCRIPTORS: usize = 253;
+pub(super) const MAX_DESCRIPTORS: usize = 253;
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 
 pub(super) struct Channel {

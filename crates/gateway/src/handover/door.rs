@@ -1,4 +1,4 @@
-//! The socket in `state_dir` at which a successor finds the gateway.
+//! A socket in `state_dir`, at which a new gateway finds its predecessor or the [keeper](super::keeper).
 
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -12,6 +12,9 @@ use std::sync::atomic::AtomicBool;
 use super::channel::Channel;
 use crate::sockets::BoundSocket;
 
+/// The name of a gateway's own door.
+pub(super) const HANDOVER: &str = "handover";
+
 pub(super) struct Door {
     /// It comes first, since its path needs the directory until it is dropped.
     socket: BoundSocket,
@@ -19,19 +22,20 @@ pub(super) struct Door {
 }
 
 /// A socket's path has room for only 107 bytes, and `state_dir` may be longer.
-fn path_in(directory: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/handover", directory.as_raw_fd()).into()
+fn path_in(directory: &File, name: &str) -> PathBuf {
+    format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()).into()
 }
 
 impl Door {
     pub fn open(
         state_dir: &Path,
+        name: &str,
         lent: Option<OwnedFd>,
         has_files_in_common: &Arc<AtomicBool>,
     ) -> io::Result<Self> {
         fs::create_dir_all(state_dir)?;
         let directory = File::open(state_dir)?;
-        let socket = BoundSocket::bind(&path_in(&directory), lent, has_files_in_common)?;
+        let socket = BoundSocket::bind(&path_in(&directory, name), lent, has_files_in_common)?;
         fs::set_permissions(&socket.path, Permissions::from_mode(0o600))?;
         Ok(Self {
             socket,
@@ -39,8 +43,8 @@ impl Door {
         })
     }
 
-    pub fn knock(state_dir: &Path) -> io::Result<Channel> {
-        Channel::new(UnixStream::connect(path_in(&File::open(state_dir)?))?)
+    pub fn knock(state_dir: &Path, name: &str) -> io::Result<Channel> {
+        Channel::new(UnixStream::connect(path_in(&File::open(state_dir)?, name))?)
     }
 
     /// A successor that waits, if there is one.

@@ -22,7 +22,9 @@
 mod channel;
 mod departure;
 mod door;
+mod keeper;
 mod messages;
+pub(crate) mod parking;
 mod parts;
 mod predecessor;
 mod successor;
@@ -36,10 +38,11 @@ use std::thread::{self, JoinHandle};
 use stonework_map::PublicKey;
 
 pub(crate) use self::departure::Departure;
-use self::door::Door;
+use self::door::{Door, HANDOVER};
+pub use self::keeper::keep;
 use self::messages::Hello;
 pub(crate) use self::messages::{Moving, MovingState};
-pub(crate) use self::parts::Parts;
+pub(crate) use self::parts::{Parts, slots_of};
 use self::predecessor::Predecessor;
 pub(crate) use self::successor::Agreement;
 use self::successor::Successor;
@@ -93,7 +96,7 @@ impl Handover {
     ) -> io::Result<Self> {
         let (channel, lent) = agreement.map(|it| (it.channel, it.door)).unzip();
         let has_files_in_common = listener.has_files_in_common();
-        let door = Door::open(&config.state_dir(), lent, &has_files_in_common);
+        let door = Door::open(&config.state_dir(), HANDOVER, lent, &has_files_in_common);
         let door = door.inspect_err(
             |error| tracing::warn!(%error, "no successor can take over from this gateway"),
         );
@@ -120,6 +123,11 @@ impl Handover {
     /// Whether a predecessor still runs.
     pub fn is_inheriting(&self) -> bool {
         matches!(self.role, Role::Successor(_))
+    }
+
+    /// Whether a successor has taken over.
+    pub fn is_replaced(&self) -> bool {
+        matches!(self.role, Role::Replaced(_))
     }
 
     /// Notes what has ended, lets a successor in, and says what the listener is to do.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use mio::Registry;
 use stonework_control::{self as control, AttachmentId, ManagerClient};
 use stonework_map::Credentials;
-use stonework_nbd::SuspendedDoubt;
+use stonework_nbd::{Slot, SuspendedDoubt};
 
 use super::departure::Stage;
 use super::messages::Moving;
@@ -113,8 +113,7 @@ impl Parts {
         prepared: Prepared,
         connections: &[Moving],
     ) -> io::Result<Arc<Export>> {
-        let doubts = connections.iter().filter_map(|it| it.state.doubt);
-        let slots = Vec::from_iter(doubts.map(|it| SuspendedDoubt::from(it).slot));
+        let slots = slots_of(connections);
         let began = Instant::now();
         let export = loop {
             let mut served = self.served.lock();
@@ -133,9 +132,7 @@ impl Parts {
             served.offer(&prepared.listed, &export);
             break export;
         };
-        while !export.attachment.is_claimed() && export.attachment.ended().is_none() {
-            std::thread::sleep(POLL_INTERVAL);
-        }
+        await_claim(&export);
         Ok(export)
     }
 
@@ -157,6 +154,18 @@ impl Parts {
             worker.send(WorkerCommand::Adopt(token, session.into()));
         }
         export.departure.enter(Stage::Staying);
+    }
+}
+
+/// The slots of those connections that are sharers'.
+pub(crate) fn slots_of(connections: &[Moving]) -> Vec<Slot> {
+    let doubts = connections.iter().filter_map(|it| it.state.doubt);
+    doubts.map(|it| SuspendedDoubt::from(it).slot).collect()
+}
+
+pub(super) fn await_claim(export: &Export) {
+    while !export.attachment.is_claimed() && export.attachment.ended().is_none() {
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::channel::{Channel, is_hang_up, unexpected};
-use super::door::Door;
+use super::door::{Door, HANDOVER};
 use super::messages::{Hello, Message, Moving};
 use super::parts::{Parts, Prepared};
 use crate::config::Config;
@@ -22,12 +22,13 @@ impl Agreement {
     /// Also returns what the gateway's listener has lent.
     pub(super) fn reach(config: &Config, hello: Hello) -> io::Result<(Self, Vec<OwnedFd>)> {
         let state_dir = config.state_dir();
-        let mut channel = Door::knock(&state_dir).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => io::Error::other(
-                format!("none runs with the `state_dir` {}", state_dir.display()),
-            ),
-            _ => error,
-        })?;
+        let mut channel =
+            Door::knock(&state_dir, HANDOVER).map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => io::Error::other(
+                    format!("none runs with the `state_dir` {}", state_dir.display()),
+                ),
+                _ => error,
+            })?;
         channel.send(&Message::Hello(hello), &[])?;
         match channel.receive()? {
             (Message::Welcome(_), mut lent) if !lent.is_empty() => {

@@ -24,10 +24,8 @@ impl Session {
 
     /// Whether the session must begin no further request, since its volume is leaving.
     pub(super) fn is_paused(&self) -> bool {
-        self.export
-            .as_ref()
-            .is_some_and(|it| it.departure.has_begun())
-            && self.nbd.is_between_requests()
+        let is_leaving = (self.export.as_ref()).is_some_and(|it| it.departure.has_begun());
+        (is_leaving || self.parking.is_some()) && self.nbd.is_between_requests()
     }
 
     /// Whether nothing keeps the volume here. A connection that could not move is ended, as in a restart.

@@ -526,3 +526,45 @@ fn a_gateway_that_is_told_to_stop_answers_the_requests_in_flight() {
     assert_eq!(reply(&mut busy), 0);
     assert_eq!(busy.read(&mut [0]).unwrap(), 0);
 }
+
+#[test]
+fn a_sharer_that_is_writing_keeps_its_connection_through_a_restart_or_is_shut_out() {
+    let cluster = TestCluster::up("--servers 6");
+    (cluster.command("volume attach vol0 --mode shared --force")).succeeds();
+    let mut guest = raw(&cluster, VOLUME);
+    let write = |byte| [request(wire::CMD_WRITE, 0, 4096), vec![byte; 4096]].concat();
+    let stop_beside_waiting_write = |guest: &mut TcpStream, byte| {
+        signal_half(&cluster, Signal::STOP);
+        guest.write_all(&write(byte)).unwrap();
+        eventually("the gateway has taken the write", || {
+            crate::seeing::gateway_metric(&cluster, "gateway_requests_in_progress") == 1.0
+        });
+        cluster.stop("gateway-0").unwrap();
+        signal_half(&cluster, Signal::CONT);
+    };
+
+    // The restart falls between two pieces of the guest's write.
+    guest.write_all(&write(1)).unwrap();
+    assert_eq!(reply(&mut guest), 0);
+    cluster.stop("gateway-0").unwrap();
+    guest.write_all(&write(2)).unwrap();
+    cluster.start(&["gateway-0"]).unwrap();
+    assert_eq!(reply(&mut guest), 0);
+
+    // It comes before the next piece has changed anything.
+    stop_beside_waiting_write(&mut guest, 3);
+    cluster.start(&["gateway-0"]).unwrap();
+    assert_eq!(reply(&mut guest), 0);
+    assert_eq!(cluster.disk().read(0, 4096).unwrap(), [3; 4096]);
+
+    // The next gateway does not find the connection.
+    stop_beside_waiting_write(&mut guest, 4);
+    let mut find = crate::harness::tool("find");
+    find.arg(cluster.directory());
+    find.args(["-type", "s", "-name", "keeper", "-delete"]);
+    find.succeeds();
+    cluster.start(&["gateway-0"]).unwrap();
+    eventually("the guest is shut out", || {
+        (cluster.command("volume show vol0").succeeds()).contains("shut out")
+    });
+}
