@@ -46,7 +46,7 @@ pub(crate) async fn attach(
     Path((volume, host)): Path<(String, String)>,
     Body(NewAttachment { mode, force }): Body<NewAttachment>,
 ) -> Result<Json<Attachment>> {
-    let request = attach_request(volume, host.clone(), mode, force);
+    let request = attach_request(volume.clone(), host.clone(), mode, force);
     // A library client opens the volume when it likes.
     let is_gateway = match get_host(caller.clone(), Path(host.clone())).await {
         // Only the change spends the request's key.
@@ -84,7 +84,8 @@ pub(crate) async fn attach(
             ))),
         }
     };
-    caller.ask_until(request, judge).await
+    let change = caller.ask_until(request, judge);
+    caller.in_order((&volume, &host), true, change).await
 }
 
 fn attach_request(volume: String, node: String, mode: Mode, force: bool) -> AdminRequest {
@@ -123,7 +124,8 @@ pub(crate) async fn detach(
     };
     let node = Some(host.clone());
     let name = volume.clone();
-    let outcome = (caller.ask_until(AdminRequest::Detach { volume, node }, judge)).await;
+    let change = caller.ask_until(AdminRequest::Detach { volume, node }, judge);
+    let outcome = caller.in_order((&name, &host), false, change).await;
 
     // A caller takes a host that is not found to be fenced. But the host may have been removed, or
     // taken from the tenant, since a detach that is not yet confirmed.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderValue;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use serde::Deserialize;
@@ -16,6 +17,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
+use crate::decisions::{DECIDED_AT, now_ms};
 use crate::error::{Error, Result};
 use crate::extract::Query;
 use crate::queue::{Owner, Queue, STEP_TIMEOUT};
@@ -56,6 +58,7 @@ pub(crate) struct Caller {
     pub(crate) waits_for_rate: bool,
     /// See [`BearerRequest::earlier_refusal`].
     earlier_refusal: Option<Refusal>,
+    decided_at_ms: Option<u64>,
     arrived_at: Instant,
     patience: Duration,
 }
@@ -81,7 +84,14 @@ impl FromRequestParts<Arc<Queue>> for Caller {
             return Err(Error::malformed(message));
         }
 
+        let parse = |text: &HeaderValue| {
+            let time = text.to_str().ok().and_then(|it| it.parse::<u64>().ok());
+            time.ok_or_else(|| Error::malformed(format!("{DECIDED_AT} must be a whole number")))
+        };
+        let decided_at_ms = parts.headers.get(DECIDED_AT).map(parse).transpose()?;
+
         Ok(Self {
+            decided_at_ms: decided_at_ms.map(|it| it.min(now_ms())),
             queue: queue.clone(),
             connection: parts.extensions.get().cloned(),
             secret,
@@ -125,6 +135,26 @@ impl Caller {
     /// with several steps do not undo each other's.
     pub(crate) async fn take_turn(&self, subject: &str) -> OwnedMutexGuard<()> {
         self.queue.lock_of(&self.secret, subject).lock_owned().await
+    }
+
+    /// Attaches or detaches, unless [that is outdated](crate::decisions).
+    pub(crate) async fn in_order<T>(
+        &self,
+        attachment: (&str, &str),
+        attaches: bool,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(decided_at_ms) = self.decided_at_ms else {
+            return change.await;
+        };
+        let [own, opposite] = [attaches, !attaches].map(|it| self.secret.derive(&(attachment, it)));
+        if self.queue.decisions.has_later(&opposite, decided_at_ms) {
+            let message = "a request that was decided on after this one has changed the attachment";
+            return Err(Error::new(RefusalKind::Overtaken, message));
+        }
+        let outcome = change.await?;
+        self.queue.decisions.note(own, decided_at_ms);
+        Ok(outcome)
     }
 
     /// For a change that would act anew each time that it was repeated without a key.

@@ -10,6 +10,7 @@ mod backups;
 mod caller;
 mod clones;
 mod cluster;
+mod decisions;
 mod error;
 mod extract;
 mod images;
@@ -23,6 +24,7 @@ mod trash;
 mod upgrades;
 mod volumes;
 
+pub use decisions::{CLOCK, DECIDED_AT};
 pub use queue::Responder;
 pub use routes::openapi;
 pub use server::{ApiConfig, Server, StartError};

@@ -14,6 +14,8 @@ use stonework_control::message::Response;
 use stonework_control::{ApiSecret, BearerRequest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::decisions::Decisions;
+
 pub(crate) const LANES: usize = 256;
 const CALLS_PER_LANE: usize = 16;
 /// For a handshake, for a request's body, and for the manager's response to one call.
@@ -48,6 +50,7 @@ pub(crate) struct Queue {
     waker: Waker,
     lanes: [Arc<Semaphore>; LANES],
     hasher: RandomState,
+    pub(crate) decisions: Decisions,
     /// The locks that some request holds or awaits.
     locks: Mutex<HashMap<[u8; 32], Weak<tokio::sync::Mutex<()>>>>,
 }
@@ -60,6 +63,7 @@ impl Queue {
             waker,
             lanes: std::array::from_fn(|_| Semaphore::new(CALLS_PER_LANE).into()),
             hasher: RandomState::new(),
+            decisions: Decisions::default(),
             locks: Mutex::default(),
         };
         let receiver = Receiver {

@@ -16,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::caller::{IDEMPOTENCY_KEY, MAX_KEY_BYTES, Patience};
+use crate::decisions::{CLOCK, now_ms};
 use crate::error::Error;
 use crate::model::ErrorBody;
 use crate::queue::Queue;
@@ -81,6 +82,7 @@ pub(crate) fn router(queue: Queue) -> Router {
         .layer((
             DefaultBodyLimit::max(MAX_BODY_BYTES),
             map_response(uncached),
+            map_response(async |response: Response| ([(CLOCK, now_ms().to_string())], response)),
         ))
         .with_state(Arc::new(queue))
 }

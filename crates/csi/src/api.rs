@@ -3,15 +3,16 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use stonework_api::model::{ErrorBody, Failure, Page};
+use stonework_api::{CLOCK, DECIDED_AT};
 use tonic::{Code, Status};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
@@ -53,6 +54,9 @@ pub(crate) struct Api {
     agent: ureq::Agent,
     /// The index of the manager to ask next.
     manager: AtomicUsize,
+    /// The API's clock in its last response, and when that came.
+    clock: Mutex<Option<(u64, Instant)>>,
+    last_decided_at_ms: AtomicU64,
 }
 
 /// Why one copy of a request did not succeed.
@@ -102,6 +106,8 @@ impl Api {
             options,
             agent: config.build().into(),
             manager: AtomicUsize::new(0),
+            clock: Mutex::default(),
+            last_decided_at_ms: AtomicU64::new(0),
         })
     }
 
@@ -125,14 +131,46 @@ impl Api {
         Ok(all.items)
     }
 
-    /// A change whose response is lost may still act later, so that an old detach would end a new
-    /// attachment. Such a change is therefore repeated under one idempotency key until the leader
-    /// answers, however long that takes, while the caller keeps the volume locked.
+    /// Attaches or detaches. The API refuses that once a controller which has replaced this one has done the opposite.
+    pub(crate) fn change_attachment(
+        &self,
+        method: &str,
+        path: &str,
+        body: impl Serialize,
+        decided_at: Instant,
+    ) -> Result<()> {
+        if self.clock.lock().unwrap().is_none() {
+            self.get::<()>("/ready")?;
+        }
+        let decided_at_ms = self.clock.lock().unwrap().map(|(clock_ms, seen_at)| {
+            let time =
+                Duration::from_millis(clock_ms) + decided_at.saturating_duration_since(seen_at);
+            let time = time.saturating_sub(seen_at.saturating_duration_since(decided_at));
+            // A slow response makes the clock seem to go back.
+            let time_ms = time.as_millis() as u64;
+            time_ms.max(self.last_decided_at_ms.fetch_max(time_ms, Relaxed))
+        });
+        (self.send_decided::<IgnoredAny>(method, path, body, decided_at_ms)).map(drop)
+    }
+
     pub(crate) fn send<T: DeserializeOwned>(
         &self,
         method: &str,
         path: &str,
         body: impl Serialize,
+    ) -> Result<T> {
+        self.send_decided(method, path, body, None)
+    }
+
+    /// A change whose response is lost may still act later, so that an old detach would end a new
+    /// attachment. Such a change is therefore repeated under one idempotency key until the leader
+    /// answers, however long that takes, while the caller keeps the volume locked.
+    fn send_decided<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        path: &str,
+        body: impl Serialize,
+        decided_at_ms: Option<u64>,
     ) -> Result<T> {
         let body = match method {
             "GET" | "DELETE" => String::new(),
@@ -144,7 +182,7 @@ impl Api {
 
         loop {
             let manager = self.manager.load(Relaxed);
-            let setback = match self.send_once(manager, method, path, &key, &body) {
+            let setback = match self.send_once(manager, method, path, &key, &body, decided_at_ms) {
                 Ok(text) => {
                     // The parser's error could quote an attachment's secret.
                     return serde_json::from_str(if text.is_empty() { "null" } else { &text })
@@ -188,6 +226,7 @@ impl Api {
         path: &str,
         key: &str,
         body: &str,
+        decided_at_ms: Option<u64>,
     ) -> std::result::Result<String, Setback> {
         let unusable = |why: &dyn std::fmt::Display| {
             let file = self.options.token_file.display();
@@ -205,6 +244,8 @@ impl Api {
             .header("Authorization", format!("Bearer {}", token.trim()))
             .header("Idempotency-Key", key)
             .header("Content-Type", "application/json");
+        let request =
+            (decided_at_ms.into_iter()).fold(request, |it, time| it.header(DECIDED_AT, time));
         let request = request.body(body).map_err(|it| unusable(&it))?;
 
         let lost = |error| {
@@ -215,6 +256,10 @@ impl Api {
             }
         };
         let mut response = self.agent.run(request).map_err(lost)?;
+        let clock = response.headers().get(CLOCK);
+        if let Some(clock_ms) = clock.and_then(|it| it.to_str().ok()?.parse().ok()) {
+            *self.clock.lock().unwrap() = Some((clock_ms, Instant::now()));
+        }
         let text = response.body_mut().read_to_string().map_err(lost)?;
         if response.status().is_success() {
             return Ok(text);

@@ -178,7 +178,7 @@ impl Filesystem for Bridge {
         let flags = FopenFlags::FOPEN_DIRECT_IO
             | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES
             | FopenFlags::FOPEN_NOFLUSH;
-        match self.link.learn_size().and_then(|it| self.size.raise_to(it)) {
+        match self.link.check().and_then(|it| self.size.raise_to(it)) {
             Ok(()) => reply.opened(FileHandle(0), flags),
             Err(error) => reply.error(error.into()),
         }

@@ -5,6 +5,7 @@
 //! still asks for the change, whose response waits for them.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use stonework_api::model::{self, Mode, NewAttachment, NewClone, NewSize, NewSnapshot, NewVolume};
 use tonic::Status;
@@ -307,6 +308,7 @@ impl Controller {
         &self,
         request: ControllerPublishVolumeRequest,
     ) -> Result<ControllerPublishVolumeResponse> {
+        let decided_at = Instant::now();
         let mode = match Capability::check(request.volume_capability.as_ref())?.is_read_only {
             true => Mode::ReadOnly,
             false => Mode::Exclusive,
@@ -334,8 +336,8 @@ impl Controller {
             )));
         }
         let path = format!("/volumes/{name}/attachments/{host}");
-        self.api
-            .send::<model::Attachment>("PUT", &path, NewAttachment { mode, force: false })?;
+        let body = NewAttachment { mode, force: false };
+        self.api.change_attachment("PUT", &path, body, decided_at)?;
 
         tracing::info!("attached {name} to {host}");
         Ok(ControllerPublishVolumeResponse::default())
@@ -346,6 +348,7 @@ impl Controller {
         &self,
         request: ControllerUnpublishVolumeRequest,
     ) -> Result<ControllerUnpublishVolumeResponse> {
+        let decided_at = Instant::now();
         if let Some(name) = found(names::volume(&request.volume_id))? {
             let _lock = self.locks.take(name)?;
             let hosts: Vec<String> = match request.node_id.as_str() {
@@ -362,8 +365,8 @@ impl Controller {
                 id => Vec::from_iter(found(names::host(id))?.map(Into::into)),
             };
             for host in hosts {
-                self.api
-                    .delete(&format!("/volumes/{name}/attachments/{host}"))?;
+                let path = format!("/volumes/{name}/attachments/{host}");
+                found(self.api.change_attachment("DELETE", &path, (), decided_at))?;
                 tracing::info!("detached {name} from {host}");
             }
         }

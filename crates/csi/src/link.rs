@@ -25,6 +25,7 @@ use crate::changes::THREADS;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const SECTOR_BYTES: u32 = 512;
 
 type Connection = Probe<Socket>;
 
@@ -34,12 +35,14 @@ struct Vigil {
     /// Whether a request has had to wait since `watch` last looked.
     has_waited: AtomicBool,
     has_ended: AtomicBool,
+    has_idle: AtomicBool,
 }
 
 /// Waits for a silent gateway only while the attachment lasts.
 pub(crate) struct Socket {
     stream: UnixStream,
     vigil: Arc<Vigil>,
+    is_open: Arc<AtomicBool>,
 }
 
 impl Socket {
@@ -52,6 +55,11 @@ impl Socket {
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
                 // That counts as a hang-up, so the connection is not used again.
                 Err(_) if self.vigil.has_ended.load(SeqCst) => return Err(Errno::SHUTDOWN.into()),
+                // A gateway at its limit greets nobody until a connection closes, and the idle ones never would.
+                Err(_) if !self.is_open.load(SeqCst) && self.vigil.has_idle.load(SeqCst) => {
+                    self.vigil.has_waited.store(true, SeqCst);
+                    return Err(Errno::TIMEDOUT.into());
+                }
                 Err(_) => self.vigil.has_waited.store(true, SeqCst),
                 outcome => return outcome,
             }
@@ -108,7 +116,13 @@ impl Address {
         let stream = UnixStream::connect(&self.socket)?;
         stream.set_read_timeout(Some(WATCH_INTERVAL))?;
         stream.set_write_timeout(Some(WATCH_INTERVAL))?;
-        Probe::open(Socket { stream, vigil }, &self.secret)
+        let is_open = Arc::<AtomicBool>::default();
+        let socket = Socket {
+            stream,
+            vigil,
+            is_open: is_open.clone(),
+        };
+        Probe::open(socket, &self.secret).inspect(|_| is_open.store(true, SeqCst))
     }
 
     /// A gateway removes a socket's directory once it has heard that the attachment has ended.
@@ -153,6 +167,7 @@ impl Link {
                 "the gateway allows only one connection; hint: do not set `behind_proxy`, or attach in shared mode",
             ));
         }
+        vigil.has_idle.store(true, SeqCst);
         Ok(Self {
             address,
             size_bytes: first.export().size_bytes.into(),
@@ -165,21 +180,37 @@ impl Link {
         self.size_bytes.load(SeqCst)
     }
 
-    /// NBD tells a client the size only as it connects.
-    pub(crate) fn learn_size(&self) -> io::Result<u64> {
-        self.connect().map(|_| self.size_bytes())
+    /// Fails if the attachment has ended. Otherwise it returns the size, which NBD tells a client only as it connects.
+    pub(crate) fn check(&self) -> io::Result<u64> {
+        while self.connect()?.is_none() {
+            drop(self.with_idle(Vec::pop));
+        }
+        // A gateway that is cut off from the manager still opens the volume. Only the servers tell it of its fence.
+        // A block that cannot be read must not keep the others from being used.
+        match self.request(|it| it.read(0, SECTOR_BYTES)) {
+            Err(error) if self.vigil.has_ended.load(SeqCst) => Err(error),
+            _ => Ok(self.size_bytes()),
+        }
     }
 
-    fn connect(&self) -> io::Result<Connection> {
-        while !self.vigil.has_ended.load(SeqCst) {
-            if let Ok(connection) = self.address.connect(self.vigil.clone()) {
-                self.size_bytes
-                    .fetch_max(connection.export().size_bytes, SeqCst);
-                return Ok(connection);
-            }
-            self.pause();
+    /// Makes one attempt, and fails only once the attachment has ended.
+    fn connect(&self) -> io::Result<Option<Connection>> {
+        if self.vigil.has_ended.load(SeqCst) {
+            return Err(Errno::IO.into());
         }
-        Err(Errno::IO.into())
+        let connection = self.address.connect(self.vigil.clone()).ok();
+        match &connection {
+            Some(it) => _ = self.size_bytes.fetch_max(it.export().size_bytes, SeqCst),
+            None => self.pause(),
+        }
+        Ok(connection)
+    }
+
+    fn with_idle<T>(&self, change: impl FnOnce(&mut Vec<Connection>) -> T) -> T {
+        let mut idle = self.idle.lock().unwrap();
+        let outcome = change(&mut idle);
+        self.vigil.has_idle.store(!idle.is_empty(), SeqCst);
+        outcome
     }
 
     fn pause(&self) {
@@ -194,21 +225,25 @@ impl Link {
         send: impl Fn(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
         loop {
-            let idle = self.idle.lock().unwrap().pop();
+            let idle = self.with_idle(Vec::pop);
             let idle = idle.filter(|it| it.export().size_bytes == self.size_bytes());
-            let mut connection = idle.map_or_else(|| self.connect(), Ok)?;
+            let Some(mut connection) = idle.map_or_else(|| self.connect(), |it| Ok(Some(it)))?
+            else {
+                continue;
+            };
 
             match send(&mut connection) {
                 Err(error) if is_hang_up(&error) => {
                     drop(connection);
-                    self.idle.lock().unwrap().clear();
+                    self.with_idle(Vec::clear);
                     self.pause();
                 }
                 answer => {
-                    let mut idle = self.idle.lock().unwrap();
-                    if idle.len() < THREADS {
-                        idle.push(connection);
-                    }
+                    self.with_idle(|idle| {
+                        if idle.len() < THREADS {
+                            idle.push(connection);
+                        }
+                    });
                     return answer;
                 }
             }
@@ -254,4 +289,52 @@ fn is_hang_up(error: &io::Error) -> bool {
         Errno::from_io_error(error),
         None | Some(Errno::PIPE | Errno::CONNRESET | Errno::SHUTDOWN)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+    use std::sync::mpsc;
+
+    use stonework_nbd::{Event, Export, TlsPolicy};
+
+    use super::*;
+
+    /// Opens the volume for one client, and passes its requests over.
+    fn greet(listener: &UnixListener) -> UnixStream {
+        let (mut stream, _) = listener.accept().unwrap();
+        let mut nbd = stonework_nbd::Connection::new(TlsPolicy::Off);
+        while nbd.is_negotiating() {
+            nbd.write_to(&mut stream).unwrap();
+            match nbd.poll_event().unwrap() {
+                Some(Event::Lookup { .. }) => nbd.handle_lookup(Ok(Export {
+                    multi_connection: true,
+                    ..Export::new(1 << 20)
+                })),
+                _ => assert_ne!(nbd.read_from(&mut stream).unwrap(), 0),
+            }
+        }
+        nbd.write_to(&mut stream).unwrap();
+        stream
+    }
+
+    #[test]
+    fn a_request_that_gets_no_greeting_takes_a_connection_that_has_come_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket = directory.path().join("nbd");
+        let listener = UnixListener::bind(&socket).unwrap();
+        let secret = "v".into();
+        let opening = std::thread::spawn(|| Link::open(Address { socket, secret }).unwrap());
+        let _served = greet(&listener);
+        let link = Arc::new(opening.join().unwrap());
+
+        let (sender, done) = mpsc::channel();
+        let ungreeted = link.request(|_| {
+            let (link, sender) = (link.clone(), sender.clone());
+            std::thread::spawn(move || sender.send(link.request(|_| Ok(())).is_ok()));
+            listener.accept()
+        });
+        assert_eq!(done.recv_timeout(Duration::from_secs(120)), Ok(true));
+        ungreeted.unwrap();
+    }
 }

@@ -521,6 +521,34 @@ fn a_new_pod_is_not_given_a_mount_from_before_the_volume_was_away() {
 }
 
 #[test]
+fn a_new_pod_is_not_given_a_mount_whose_gateway_has_not_heard_of_the_detach() {
+    let rig = Rig::up();
+    let volume = rig.create("v", 32, None).unwrap();
+    let old = rig.pod(&volume, 0, "block").start();
+    write_device(&old, 0, &[1; 4096]).unwrap();
+
+    // The manager's answer to a watch that it holds would tell the gateway, so that manager ends first.
+    rig.cluster.signal("gateway-0", Signal::STOP).unwrap();
+    rig.cluster.kill("manager").unwrap();
+    rig.cluster.start(&["manager"]).unwrap();
+    old.detach();
+    rig.cluster.signal("manager", Signal::STOP).unwrap();
+    rig.cluster.signal("gateway-0", Signal::CONT).unwrap();
+
+    let new = rig.pod(&volume, 0, "block");
+    thread::scope(|scope| {
+        let outcome = scope.spawn(|| new.publish());
+        eventually("the bridge has met the fence", || {
+            outcome.is_finished() || rig.log("node-0").contains("have had to wait")
+        });
+        rig.cluster.signal("manager", Signal::CONT).unwrap();
+        let status = outcome.join().unwrap().unwrap_err();
+        assert_eq!(status.code(), Code::FailedPrecondition);
+    });
+    old.stop();
+}
+
+#[test]
 fn a_pod_is_not_given_a_device_that_the_kernel_is_about_to_take_away() {
     let rig = Rig::up();
     let volume = rig.create("v", 32, None).unwrap();

@@ -262,3 +262,23 @@ fn idle_slow_and_hasty_clients_keep_out_neither_a_tenant_nor_a_commit() {
         region.check(&mut open(&cluster, &api, "a:v@s"));
     });
 }
+
+#[test]
+fn a_late_attach_or_detach_undoes_none_that_was_decided_on_after_it() {
+    let cluster = TestCluster::up(FLAGS);
+    let mut api = cluster.api_as("platform --admin");
+    let path = "/volumes/vol0/attachments/gateway-0";
+    let mut change = |attaches: bool, decided_at_ms| {
+        api.decided_at_ms = Some(decided_at_ms);
+        let answer = match attaches {
+            true => api.send(&format!("PUT {path}"), json!({ "mode": "exclusive" })),
+            false => api.ask(&format!("DELETE {path}")),
+        };
+        (answer.0, api.ask(&format!("GET {path}")).0 == 200)
+    };
+    assert_eq!(change(false, 20), (204, false));
+    assert_eq!(change(true, 10), (409, false));
+    assert_eq!(change(true, 30), (200, true));
+    assert_eq!(change(false, 25), (409, true));
+    assert_eq!(change(false, 40), (204, false));
+}

@@ -14,6 +14,7 @@ pub struct Api {
     pub urls: Vec<String>,
     pub token: String,
     key: Option<String>,
+    pub decided_at_ms: Option<u64>,
 }
 
 /// A response's status and body.
@@ -56,6 +57,7 @@ impl TestCluster {
             urls: vec![url],
             token: token.trim().into(),
             key: None,
+            decided_at_ms: None,
         }
     }
 
@@ -85,6 +87,8 @@ impl Api {
             .header("Authorization", format!("Bearer {}", self.token))
             .header("Idempotency-Key", self.key.as_deref().unwrap_or_default())
             .header("Content-Type", "application/json");
+        let request = (self.decided_at_ms.into_iter())
+            .fold(request, |it, time| it.header("Stonework-Decided-At", time));
         let body = (!body.is_null()).then(|| body.to_string());
         let mut response = self.agent.run(request.body(body.unwrap_or_default())?)?;
         let text = response.body_mut().read_to_string()?;
