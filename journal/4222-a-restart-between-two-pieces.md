@@ -8,6 +8,8 @@
 
 **Fix.** The gateway no longer hangs up on a local sharer that has written. Begun writes end, the others are put back into the connection's input, and the connection moves to the next process as in a reload. In between, systemd's store of descriptors holds it, or else a small process. A second file of notes names the sharers that were writing at the stop, and shuts them out if the connections are lost.
 
+The first version corrupted a TCP client's stream: a write that was put back may have had bytes of its reply sent ahead as probes, and the next gateway sent them again. The test showed that in 11 of 12 runs beside load, after it had passed alone. The count now moves with the connection.
+
 **Options that lost, on paper.**
 
 - To keep only a write of the greatest length in doubt misses LUKS, which splits at 1 MiB.

@@ -342,6 +342,11 @@ impl Connection {
         self.output.ahead_bytes
     }
 
+    /// Has a [resumed](Self::resume) connection leave out what another process has sent ahead of the next reply.
+    pub fn inherit_ahead_bytes(&mut self, count: usize) {
+        self.output.ahead_bytes = count;
+    }
+
     /// The bytes that wait to be sent.
     pub fn output_bytes(&self) -> usize {
         self.output.len()

@@ -70,6 +70,8 @@ impl Hello {
 pub(crate) struct Moving {
     pub stream: OwnedFd,
     pub state: MovingState,
+    /// How much of the next reply has been sent as probes. Only a [parked](super::parking) connection can owe a reply.
+    pub ahead_bytes: usize,
 }
 
 /// It has no `Debug`, since it may hold a guest's data and the keys of TLS.

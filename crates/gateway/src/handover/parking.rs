@@ -42,8 +42,13 @@ pub(crate) fn collect(state_dir: &Path) -> Parked {
 fn pack(parked: Parked) -> io::Result<Vec<OwnedFd>> {
     let (mut states, mut streams) = (Vec::new(), Vec::new());
     for (id, connections) in parked {
-        for Moving { stream, state } in connections {
-            states.push((id, state));
+        for Moving {
+            stream,
+            state,
+            ahead_bytes,
+        } in connections
+        {
+            states.push((id, state, ahead_bytes));
             streams.push(stream);
         }
     }
@@ -61,10 +66,15 @@ fn unpack(descriptors: Vec<OwnedFd>) -> io::Result<Parked> {
     let mut bytes = Vec::new();
     file.rewind()?;
     file.read_to_end(&mut bytes)?;
-    let (formats, states): (Formats, Vec<(AttachmentId, MovingState)>) = borsh::from_slice(&bytes)?;
+    let (formats, states): (Formats, Vec<(AttachmentId, MovingState, usize)>) =
+        borsh::from_slice(&bytes)?;
     (FORMATS.agree(formats)).ok_or_else(|| io::Error::other("the releases are not neighbours"))?;
-    for ((id, state), stream) in states.into_iter().zip(descriptors) {
-        parked.entry(id).or_default().push(Moving { stream, state });
+    for ((id, state, ahead_bytes), stream) in states.into_iter().zip(descriptors) {
+        parked.entry(id).or_default().push(Moving {
+            stream,
+            state,
+            ahead_bytes,
+        });
     }
     Ok(parked)
 }

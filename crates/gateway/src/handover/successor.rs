@@ -77,6 +77,7 @@ impl Successor {
                     connections.push(Moving {
                         stream,
                         state: *state,
+                        ahead_bytes: 0,
                     });
                 }
                 Message::Volume => {

@@ -46,6 +46,7 @@ impl Session {
             && is_idle
             && owes_nothing
             && self.nbd.output_bytes() == 0
+            && (self.nbd.ahead_bytes() == 0 || self.parking.is_some())
             && self.nbd.is_between_requests()
     }
 
@@ -72,13 +73,22 @@ impl Session {
                 .and_then(|it| it.ask(Doubts::suspend))
                 .map(Into::into),
         };
-        Ok(Some(Moving { stream, state }))
+        let ahead_bytes = self.nbd.ahead_bytes();
+        Ok(Some(Moving {
+            stream,
+            state,
+            ahead_bytes,
+        }))
     }
 
     /// The session for a connection that has moved here, which has yet to [arrive](Self::arrive) at its worker.
     /// A connection that `is_late` was opened after its volume had moved, and is judged as a new one.
     pub fn resume(
-        Moving { stream, state }: Moving,
+        Moving {
+            stream,
+            state,
+            ahead_bytes,
+        }: Moving,
         is_late: bool,
         export: &Arc<Export>,
         mut permit: ConnectionPermit,
@@ -112,6 +122,7 @@ impl Session {
             ..export.describe(path)
         };
         let mut nbd = Connection::resume(described, &state.nbd.into());
+        nbd.inherit_ahead_bytes(ahead_bytes);
         if !permit.assign(export.attachment.id(), export.worker) {
             nbd.use_small_buffers();
         }

@@ -534,11 +534,11 @@ fn a_sharer_that_is_writing_keeps_its_connection_through_a_restart_or_is_shut_ou
     let mut guest = raw(&cluster, VOLUME);
     let write = |byte| [request(wire::CMD_WRITE, 0, 4096), vec![byte; 4096]].concat();
     let stop_beside_waiting_write = |guest: &mut TcpStream, byte| {
+        let requests = || crate::seeing::gateway_metric(&cluster, "gateway_requests_in_progress");
+        eventually("the gateway is idle", || requests() == 0.0);
         signal_half(&cluster, Signal::STOP);
         guest.write_all(&write(byte)).unwrap();
-        eventually("the gateway has taken the write", || {
-            crate::seeing::gateway_metric(&cluster, "gateway_requests_in_progress") == 1.0
-        });
+        eventually("the gateway has taken the write", || requests() == 1.0);
         cluster.stop("gateway-0").unwrap();
         signal_half(&cluster, Signal::CONT);
     };
