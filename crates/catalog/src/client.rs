@@ -76,6 +76,24 @@ impl Catalogs {
         crate::lines(&OnGroup(self, group), root, after).await
     }
 
+    /// The first so many segments, up to this mark, whose lines differ between two catalogs.
+    pub async fn changed(
+        &self,
+        group: GroupId,
+        roots: [CatalogRoot; 2],
+        through: stonework_map::Mark,
+        max_segments: usize,
+    ) -> Result<Vec<SegmentId>, Unavailable> {
+        let nodes = OnGroup(self, group);
+        let (mut diff, mut changed) = (crate::Diff::new(&nodes, roots).await?, Vec::new());
+        while changed.len() < max_segments
+            && let Some(segment) = diff.next().await?.filter(|it| it.mark <= through)
+        {
+            changed.push(segment);
+        }
+        Ok(changed)
+    }
+
     /// Asks the group's members to apply the change, until n − f have voted alike. `certificates` has
     /// one for each addition.
     ///

@@ -43,6 +43,11 @@ pub(crate) trait Backend {
     /// Whether a snapshot waits for a commit, so that the one in flight should end soon.
     fn is_awaited(&self) -> bool;
 
+    /// The same, or whether the commit is a close that takes a snapshot.
+    fn is_pin_wanted(&self) -> bool {
+        self.is_awaited()
+    }
+
     fn read<'a>(
         &'a self,
         line: &'a Line,
@@ -58,6 +63,14 @@ pub(crate) trait Backend {
         root: CatalogRoot,
         after: Option<SegmentId>,
     ) -> Attempt<'_, Vec<Line>>;
+
+    fn changed(
+        &self,
+        group: GroupId,
+        roots: [CatalogRoot; 2],
+        through: Mark,
+        max_segments: usize,
+    ) -> Attempt<'_, Vec<SegmentId>>;
 
     fn foresee(&self, _base: CatalogRoot, _change: &CatalogChange) {}
 }
@@ -104,6 +117,10 @@ impl Backend for Servers {
         credentials.lacks_pins() && !credentials.volume.log.is_fenced
     }
 
+    fn is_pin_wanted(&self) -> bool {
+        self.segments.session().credentials().lacks_pins()
+    }
+
     fn read<'a>(
         &'a self,
         line: &'a Line,
@@ -131,6 +148,16 @@ impl Backend for Servers {
         after: Option<SegmentId>,
     ) -> Attempt<'_, Vec<Line>> {
         self.catalogs.lines(group, root, after).boxed_local()
+    }
+
+    fn changed(
+        &self,
+        group: GroupId,
+        roots: [CatalogRoot; 2],
+        through: Mark,
+        max_segments: usize,
+    ) -> Attempt<'_, Vec<SegmentId>> {
+        (self.catalogs.changed(group, roots, through, max_segments)).boxed_local()
     }
 
     fn foresee(&self, base: CatalogRoot, change: &CatalogChange) {

@@ -7,6 +7,7 @@
 //! **Rule.** The two trees are compared, and the pages that they share are skipped. A block is unchanged
 //! only if both have a hole there, or point at the same stored block, or at blocks that were read and are
 //! equal. The numbers only choose what is worth reading: the blocks that claim to be copies.
+//! Equal pointers may still be valid in only one of the commits, which [`Lapses`] finds out.
 //!
 //! **Invariant.** One call keeps a bounded number of stretches, and refines them once for each level of
 //! each tree. So its work is bounded, whatever a liar's pages say.
@@ -23,6 +24,7 @@ use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, Value, gaps};
+use crate::lapses::Lapses;
 use crate::page::{Child, Page, Pointer, span};
 use crate::tree::{MAX_FETCHES, Tree, is_live};
 
@@ -47,44 +49,90 @@ pub enum Difference {
 /// Compares later commits with one older one, whose pages stay cached meanwhile.
 pub(crate) struct Comparison {
     older: Rc<Tree>,
-    /// The last answer: the newer commit, and each run's blocks. QEMU takes one run from an answer and then
-    /// asks for the rest.
-    known: (u64, Vec<(Range<u64>, Difference)>),
+    /// QEMU takes one run from an answer and then asks for the rest.
+    known: Option<Known>,
 }
+
+/// What has been found out about one newer commit.
+struct Known {
+    commit: u64,
+    lapses: Lapses,
+    /// The last answer of [`between`].
+    by_pages: Runs,
+    /// Some of those blocks, which have been searched for lapses too.
+    checked: Runs,
+}
+
+type Runs = Vec<(Range<u64>, Difference)>;
 
 impl Comparison {
     pub fn new(older: Rc<Tree>) -> Self {
-        Self {
-            older,
-            known: Default::default(),
-        }
+        Self { older, known: None }
     }
 
-    /// See [`between`]. It is `None` if `newer` is in fact older.
+    /// Consecutive runs from the start of a range that is not empty, which cover at least one block. It is `None`
+    /// if `newer` is in fact older.
     pub async fn runs(
         &mut self,
         newer: &Rc<Tree>,
         blocks: Range<u64>,
     ) -> Option<Vec<(u64, Difference)>> {
         let commit = Some(newer.view().commit).filter(|&it| it >= self.older.view().commit)?;
-        let is_known = self.known.0 == commit
-            && self
-                .known
-                .1
-                .iter()
-                .any(|(run, _)| run.contains(&blocks.start));
-        if !is_known {
-            self.known = (commit, between([&self.older, newer], blocks.clone()).await);
-        }
-        let cut = |(run, difference): &(Range<u64>, _)| {
-            let length = run
-                .end
-                .min(blocks.end)
-                .saturating_sub(run.start.max(blocks.start));
-            (length > 0).then_some((length, *difference))
+        let trees = [&self.older, newer];
+        let known = match &mut self.known {
+            Some(known) if known.commit == commit => known,
+            other => other.insert(Known {
+                commit,
+                lapses: Lapses::between(trees).await,
+                by_pages: Vec::new(),
+                checked: Vec::new(),
+            }),
         };
-        Some(self.known.1.iter().filter_map(cut).collect())
+
+        let has_start = |runs: &Runs| runs.iter().any(|(run, _)| run.contains(&blocks.start));
+        if !has_start(&known.checked) {
+            if !has_start(&known.by_pages) {
+                known.by_pages = between(trees, blocks.clone()).await;
+            }
+            known.checked = check(trees, &known.lapses, cut(&known.by_pages, &blocks)).await;
+        }
+        let runs = cut(&known.checked, &blocks).into_iter();
+        Some(runs.map(|(run, it)| (run.end - run.start, it)).collect())
     }
+}
+
+/// What the runs say about these blocks.
+fn cut(runs: &Runs, blocks: &Range<u64>) -> Runs {
+    let runs =
+        (runs.iter()).map(|(run, it)| (run.start.max(blocks.start)..run.end.min(blocks.end), *it));
+    runs.filter(|(run, _)| !run.is_empty()).collect()
+}
+
+/// The start of the runs, with the unchanged blocks that have lapsed as written ones.
+async fn check(trees: [&Rc<Tree>; 2], lapses: &Lapses, runs: Runs) -> Runs {
+    let unchanged = runs.iter().filter(|(_, it)| *it == Difference::Unchanged);
+    let unchanged = Vec::from_iter(unchanged.map(|(run, _)| run.clone()));
+    let (end, mut invalid) = lapses.find(trees, &unchanged).await;
+    invalid.sort_unstable_by_key(|run| run.start);
+
+    let (mut checked, mut invalid) = (Vec::new(), invalid.into_iter().peekable());
+    for (run, difference) in runs {
+        let mut start = run.start;
+        while let Some(lapsed) = invalid.next_if(|it| it.start < run.end) {
+            checked.push((start..lapsed.start, difference));
+            checked.push((start.max(lapsed.start)..lapsed.end, Difference::Written));
+            start = start.max(lapsed.end);
+        }
+        checked.push((start..run.end, difference));
+    }
+    merge(&cut(&checked, &(0..end)))
+}
+
+fn merge(runs: &Runs) -> Runs {
+    let alike = runs.chunk_by(|a, b| a.1 == b.1);
+    alike
+        .map(|runs| (runs[0].0.start..runs[runs.len() - 1].0.end, runs[0].1))
+        .collect()
 }
 
 /// What is known so far of a run of blocks in one tree.
@@ -122,10 +170,7 @@ enum State {
 
 /// Consecutive runs from the start of a range that is not empty. They cover at least one block.
 /// The older tree comes first.
-pub(crate) async fn between(
-    trees: [&Rc<Tree>; 2],
-    mut blocks: Range<u64>,
-) -> Vec<(Range<u64>, Difference)> {
+async fn between(trees: [&Rc<Tree>; 2], mut blocks: Range<u64>) -> Runs {
     let tops = trees.map(|tree| top(tree, &mut blocks));
     let mut stretches = vec![Stretch::new(blocks, tops)];
     while stretches
@@ -147,11 +192,7 @@ pub(crate) async fn between(
             compared_blocks <= MAX_COMPARED_BLOCKS
         });
     let runs = stream::iter(pieces).map(|piece| decide(trees, piece));
-    let runs: Vec<_> = runs.buffered(COMPARISONS_IN_FLIGHT).collect().await;
-    let alike = runs.chunk_by(|a, b| a.1 == b.1);
-    alike
-        .map(|runs| (runs[0].0.start..runs[runs.len() - 1].0.end, runs[0].1))
-        .collect()
+    merge(&runs.buffered(COMPARISONS_IN_FLIGHT).collect().await)
 }
 
 /// What the root says about the first of the blocks. The range is cut to those of which it says the same.

@@ -406,7 +406,7 @@ async fn find(tree: &Rc<Tree>, blocks: &Range<u64>) -> Vec<(u64, Found)> {
 }
 
 /// What the extents hold, or `None` if `line_of` does not know about one of their segments.
-fn judge(
+pub(crate) fn judge(
     extents: &[Extent],
     line_of: impl Fn(SegmentId) -> Option<Option<Line>>,
 ) -> Option<Vec<(u64, Found)>> {

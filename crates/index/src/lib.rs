@@ -35,6 +35,7 @@ mod flatten;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod index;
+mod lapses;
 #[cfg(feature = "lies")]
 pub mod lies;
 mod lot;
@@ -56,7 +57,7 @@ pub use cache::PageCache;
 pub use census_memory::CensusMemory;
 pub use difference::Difference;
 pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
-pub use root::{Hints, read_alike};
+pub use root::{Hints, carried_root, read_alike};
 pub use stamps::{Fate, Stamp};
 
 /// What a run of the volume's blocks holds.

@@ -93,6 +93,18 @@ pub fn read_alike(volume: VolumeId, first: &View, second: &View) -> bool {
     first.catalogs == second.catalogs && tree(first) == tree(second)
 }
 
+/// The root for a clone or a rollback that begins with this commit.
+///
+/// A root is read by its commit's mark, and theirs is higher. Under that, a liar's pointer beyond the mark would
+/// become valid, and one that names no segment would lead into another. The root that is given here means the same
+/// under every later mark.
+pub fn carried_root(volume: VolumeId, view: &View) -> Vec<u8> {
+    match view.root.is_empty() || mutant!(carries_roots_bytes) {
+        true => view.root.clone(),
+        false => Root::of(volume, view).encode(),
+    }
+}
+
 impl Root {
     /// The root of a commit. If it is malformed, every block that the volume then had is invalid.
     pub fn of(volume: VolumeId, view: &View) -> Self {

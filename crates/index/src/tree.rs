@@ -119,6 +119,12 @@ impl Tree {
         self.pin.is_some()
     }
 
+    /// Whether a rollback has followed this earlier commit, so that parts which were dead in it may be live again.
+    /// The pin that was rolled back to stays for as long as those that it has passed over.
+    pub fn may_have_revived(&self, earlier: &View) -> bool {
+        (self.record.pins.iter()).any(|pin| pin.restored_at > earlier.commit)
+    }
+
     /// The blocks in a whole part of a new segment.
     pub fn part_blocks(&self) -> u64 {
         stonework_segment::part_blocks(self.record.code) as u64

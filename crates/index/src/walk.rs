@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use stonework_map::SegmentId;
+use stonework_map::{Mark, SegmentId};
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, Value};
@@ -51,6 +51,8 @@ pub(crate) struct Walk<'a> {
     priority: Priority,
     /// The ascending ranges that are not finished.
     ranges: &'a [Range<u64>],
+    /// Pages below this mark are not read, and count as holes.
+    since: Mark,
     /// Everything below this block has been shown.
     position: u64,
     /// For each level, the pages that begin below this block have been shown.
@@ -68,6 +70,7 @@ impl<'a> Walk<'a> {
             tree,
             priority,
             ranges,
+            since: Mark::default(),
             position: 0,
             shown_below: Default::default(),
             held: Vec::new(),
@@ -76,6 +79,11 @@ impl<'a> Walk<'a> {
                 Priority::Background => vec![None; MAX_LEVEL as usize + 1],
             },
         }
+    }
+
+    /// Leaves out the pages that are too old to lie in, or lead to, a segment with this mark or a later one.
+    pub fn since(self, since: Mark) -> Self {
+        Self { since, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -156,6 +164,9 @@ impl<F: FnMut(Sight)> Pass<'_, '_, F> {
         let Child::Page(pointer) = child else {
             return self.emit_run(blocks, Value::Invalid);
         };
+        if pointer.segment.mark < self.walk.since {
+            return self.emit_run(blocks, Value::Hole);
+        }
         let level = pointer.site.level;
         let (inside, beyond) = split(blocks, base + span(level));
         if !inside.is_empty() {

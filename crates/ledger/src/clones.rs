@@ -1,5 +1,6 @@
 //! The records that begin with a pinned commit: a clone's first, and a rollback.
 
+use stonework_index::carried_root;
 use stonework_map::{
     Ancestor, Ancestry, Code, Commit, Incarnation, Limits, LogId, Pin, PinId, Share, View, Volume,
     VolumeId, WrappedKey,
@@ -58,7 +59,7 @@ pub fn clone_of(
     first.view = View {
         commit: pin.view.commit,
         mark: first.mark,
-        root: pin.view.root.clone(),
+        root: carried_root(parent.id, &pin.view),
         size_bytes: pin.view.size_bytes,
         stamped_since: LogId(first.revision),
         inherits: true,
@@ -108,6 +109,7 @@ fn reset(volume: &Volume, contents: View, plan: LogPlan) -> Volume {
         mark: next.mark,
         stamped_since: LogId(next.revision),
         lost_entries: volume.view.lost_entries,
+        root: carried_root(volume.id, &contents),
         ..contents
     };
     for share in &mut next.shares {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_map::{CatalogChange, GroupId, Parts};
 
 use super::hostile::commit_junk;
 use super::lookups::seeds;
@@ -24,6 +25,7 @@ struct Frozen {
 
 impl Frozen {
     fn of(rig: &Rig) -> Self {
+        rig.servers.remember_catalogs();
         let servers = Rc::new(Servers::clone(&rig.servers));
         Self {
             tree: rig.client_of(servers.clone()).tree(),
@@ -145,6 +147,29 @@ fn a_small_difference_reads_few_pages_of_a_large_index() {
     );
 }
 
+#[test]
+fn the_death_of_a_young_part_has_no_older_page_read() {
+    let mut rig = Rig::new(Setup::of(1 << 22), 1);
+    let edits = rig.scattered(100_000, 0..1 << 22);
+    rig.commit(&edits, Cleaning::default());
+    rig.commit(&[Edit::Write(0..256)], Cleaning::default());
+    let (old, parts) = (Frozen::of(&rig), rig.servers.used_parts());
+    rig.commit(
+        &[Edit::Trim(0..256)],
+        Cleaning {
+            recount: true,
+            ..Cleaning::default()
+        },
+    );
+    assert!(rig.servers.used_parts() < parts);
+    let new = Frozen::of(&rig);
+
+    let reads = || old.servers.counts.get().reads + new.servers.counts.get().reads;
+    let before = reads();
+    assert_eq!(changes(&rig, &old, &new), [(0..256, Difference::Trimmed)]);
+    assert!(reads() - before <= 40, "{} pages", reads() - before);
+}
+
 /// All of a liar's extents bear the same commit, so each claims to be a copy of what was there before.
 #[test]
 fn a_liar_cannot_keep_readable_data_out_of_a_chain_of_differences() {
@@ -162,10 +187,44 @@ fn a_liar_cannot_keep_readable_data_out_of_a_chain_of_differences() {
             let new = Frozen::of(&rig);
             apply(&mut copy, &changes(&rig, &old, &new), &new);
             for block in 0..rig.blocks() {
-                let content = new.model.get(&block);
-                assert!(content == Some(&Content::Invalid) || content == copy.get(&block));
+                assert_eq!(new.model.get(&block), copy.get(&block));
             }
             old = new;
         }
+    }
+}
+
+/// The walk takes many calls, and the dropped parts have both data and pages.
+#[test]
+fn the_blocks_of_parts_that_a_liar_has_dropped_are_a_difference() {
+    for seed in seeds(4) {
+        let mut rig = Rig::new(Setup::of(1 << 16), seed);
+        for _ in 0..3 {
+            let edits = rig.scattered(10_000, 0..1 << 16);
+            rig.commit(&edits, Cleaning::default());
+        }
+        let (old, mark) = (Frozen::of(&rig), rig.next_mark());
+        let lines = rig.servers.all_lines().into_iter();
+        let drops = lines.map(|line| {
+            (
+                line.segment,
+                Parts::from_iter(line.live.iter().skip(1).step_by(5)),
+            )
+        });
+        let change = CatalogChange {
+            group: GroupId(0),
+            after: rig.volume.view.commit,
+            mark,
+            adds: Vec::new(),
+            drops: drops.filter(|(_, parts)| !parts.is_empty()).collect(),
+        };
+        rig.sign(mark, rig.volume.view.root.clone(), &[change]);
+        rig.model = rig.read_all(&rig.other_client());
+
+        let new = Frozen::of(&rig);
+        let invalid = new.model.iter().filter(|(_, it)| **it == Content::Invalid);
+        let invalid = Vec::from_iter(invalid.map(|(&block, _)| block));
+        let changes = changes(&rig, &old, &new).into_iter();
+        assert!(invalid.len() > 1000 && changes.flat_map(|(blocks, _)| blocks).eq(invalid));
     }
 }

@@ -112,6 +112,16 @@ impl Backend for Servers {
         1 << 40
     }
 
+    fn changed(
+        &self,
+        _: GroupId,
+        _: [CatalogRoot; 2],
+        _: Mark,
+        _: usize,
+    ) -> Attempt<'_, Vec<SegmentId>> {
+        unreachable!("no difference is taken")
+    }
+
     fn is_awaited(&self) -> bool {
         false
     }

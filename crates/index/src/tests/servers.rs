@@ -39,6 +39,8 @@ pub struct Servers {
     segments: RefCell<BTreeMap<SegmentId, (Vec<Bytes>, Parts)>>,
     /// Each group's catalog, with its name.
     catalogs: RefCell<BTreeMap<GroupId, (Digest, Catalog)>>,
+    /// The catalogs that can be compared.
+    remembered: RefCell<BTreeMap<(GroupId, Digest), Catalog>>,
     /// The next counter of each mark.
     counters: RefCell<BTreeMap<Mark, u32>>,
     pub counts: Cell<Counts>,
@@ -60,11 +62,18 @@ impl Servers {
             used: vec![0; groups].into(),
             segments: Default::default(),
             catalogs: Default::default(),
+            remembered: Default::default(),
             counters: Default::default(),
             counts: Default::default(),
             failing_one_in: Default::default(),
             lost: Default::default(),
         })
+    }
+
+    pub fn remember_catalogs(&self) {
+        for (&group, (name, catalog)) in self.catalogs.borrow().iter() {
+            (self.remembered.borrow_mut()).insert((group, *name), catalog.clone());
+        }
     }
 
     pub fn used_parts(&self) -> u64 {
@@ -220,6 +229,23 @@ impl Backend for Servers {
         let stored = self.store(mark, data);
         let sleep = self.context.sleep(Duration::from_millis(1));
         sleep.map(|()| stored).boxed_local()
+    }
+
+    fn changed(
+        &self,
+        group: GroupId,
+        roots: [CatalogRoot; 2],
+        through: Mark,
+        max_segments: usize,
+    ) -> Attempt<'_, Vec<SegmentId>> {
+        let (remembered, empty) = (self.remembered.borrow(), Catalog::new());
+        let [old, new] = roots.map(|root| match root.parts {
+            0 => &empty,
+            _ => &remembered[&(group, root.node)],
+        });
+        let segments = BTreeSet::from_iter(old.keys().chain(new.keys()).copied()).into_iter();
+        let changed = segments.filter(|it| it.mark <= through && old.get(it) != new.get(it));
+        std::future::ready(Ok(changed.take(max_segments).collect())).boxed_local()
     }
 
     fn is_awaited(&self) -> bool {

@@ -1,10 +1,12 @@
 //! Whatever index a liar has committed, each block means the same to every reader until it is overwritten.
 
 use stonework_index::lies::{self, Claim};
-use stonework_index::{Stamp, Target};
+use stonework_index::{Difference, Stamp, Target};
 use stonework_lab_sim::{Action, Call, LyingHost, Setup, Site, Spread, Story};
-use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Generation, LogId, Mark, Parts, SegmentId};
-use stonework_volume::Error;
+use stonework_map::{
+    Afterwards, Ancestry, BLOCK_BYTES, Commit, Generation, LogId, Mark, Parts, PinId, SegmentId,
+};
+use stonework_volume::{Error, Reply};
 
 /// The number of the commit that has the liar's index, and of its one segment.
 const NUMBER: u64 = 2;
@@ -232,4 +234,133 @@ fn a_size_of_the_index_that_is_too_low_stops_no_trim() {
 #[test]
 fn a_size_of_the_index_that_is_too_high_stops_no_trim() {
     a_thin_volume_is_trimmed_after(u64::MAX);
+}
+
+/// Leaves a root whose top page lies beyond its commit's mark, and takes a snapshot. That page would speak only of
+/// the first MiB, so the blocks after it would be zeros if the pointer were ever taken for valid.
+fn pin_a_root_that_points_ahead(story: &mut Story) -> PinId {
+    let liar = story.lying_holder();
+    story.lie(liar, async |liar| {
+        let top = Claim {
+            segment: liar.segment(liar.mark(NUMBER + 1)),
+            ..claim(&liar, 0, &[0])
+        };
+        leave(&liar, &[0], lies::root(liar.volume().blocks(), &top)).await;
+    });
+    story.take_snapshot()
+}
+
+fn a_root_that_points_ahead_is_an_error_after(copy: impl Fn(&mut Story, PinId)) {
+    let setup = Setup {
+        blocks: 512,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        let pin = pin_a_root_that_points_ahead(story);
+        copy(story, pin);
+        let holder = story.takeover();
+        assert!(
+            is_invalid(story.read(holder, 300)),
+            "a promise is broken: Changed: an error has become zeros"
+        );
+    });
+}
+
+#[test]
+fn a_root_that_points_ahead_is_an_error_in_a_clone() {
+    a_root_that_points_ahead_is_an_error_after(|story, pin| story.clone_snapshot(pin));
+}
+
+#[test]
+fn a_root_that_points_ahead_is_an_error_in_a_flattened_clone() {
+    a_root_that_points_ahead_is_an_error_after(|story, pin| {
+        story.clone_snapshot(pin);
+        story.ask_for_flattening();
+        story.world.settle();
+        assert!(!story.record().view.inherits);
+    });
+}
+
+#[test]
+fn a_root_that_points_ahead_is_an_error_after_a_rollback() {
+    a_root_that_points_ahead_is_an_error_after(|story, pin| story.roll_back_to(pin));
+}
+
+/// Fills the volume, and takes a snapshot.
+fn pin_a_full_volume(story: &mut Story) -> PinId {
+    let holder = story.takeover();
+    story.patch(holder, 0..2048);
+    story.take_snapshot()
+}
+
+/// A liar drops the part of the first blocks, and keeps the index.
+fn drop_the_first_part(story: &mut Story) {
+    let (liar, segment) = (story.lying_holder(), story.segments()[0].line.segment);
+    story.lie(liar, async move |liar| {
+        let (mut change, _) = liar.change(liar.mark(NUMBER), &[]);
+        change.drops.push((segment, Parts::first(1)));
+        let voted = liar.amend((change, Vec::new()), &Spread::all()).await;
+        liar.submit(liar.draft(liar.mark(NUMBER), vec![voted]))
+            .await;
+    });
+}
+
+/// Of the volume's 256 blocks, exactly the first so many have changed since the snapshot.
+fn must_differ(story: &mut Story, since: PinId, blocks: u64) {
+    let holder = story.takeover();
+    let call = story.world.difference(holder, since, 256);
+    story.must_end(call.clone());
+    let Some(Ok(Reply::Difference { runs, .. })) = call.outcome() else {
+        panic!("there is no difference");
+    };
+    let expected = [
+        (blocks, Difference::Written),
+        (256 - blocks, Difference::Unchanged),
+    ];
+    let expected = expected.map(|(blocks, it)| (blocks * BLOCK_BYTES as u64, it));
+    assert!(
+        runs.iter()
+            .eq(expected.iter().filter(|(bytes, _)| *bytes > 0)),
+        "a promise is broken: Wrong: the difference is {runs:?}"
+    );
+}
+
+#[test]
+fn a_part_that_a_liar_has_dropped_is_a_difference() {
+    Story::tell(|story| {
+        let pin = pin_a_full_volume(story);
+        drop_the_first_part(story);
+        must_differ(story, pin, 64);
+    });
+}
+
+#[test]
+fn a_part_that_a_rollback_has_revived_is_a_difference() {
+    Story::tell(|story| {
+        let whole = pin_a_full_volume(story);
+        drop_the_first_part(story);
+        let spoiled = story.take_snapshot();
+        story.roll_back_to(whole);
+        must_differ(story, spoiled, 64);
+    });
+}
+
+#[test]
+fn what_a_liar_has_not_flattened_is_a_difference() {
+    Story::tell(|story| {
+        let pin = pin_a_full_volume(story);
+        story.clone_snapshot(pin);
+        let pin = story.take_snapshot();
+        story.ask_for_flattening();
+        let liar = story.lying_takeover();
+        story.lie(liar, async |liar| {
+            let draft = liar.draft(liar.mark(1), Vec::new());
+            liar.submit(Commit {
+                flattened_blocks: Ancestry::FLAT,
+                ..draft
+            })
+            .await;
+        });
+        must_differ(story, pin, 256);
+    });
 }
