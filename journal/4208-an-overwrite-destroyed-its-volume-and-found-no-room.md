@@ -7,6 +7,6 @@ A volume of 220 MiB on disks with room for 348 got a new image of 220 MiB. The i
 
 **Fix.** That of 4200: the old data stays until the import has succeeded, a failure rolls back to it and frees the rest, and the manual says that the disks need room for both images.
 
-**Still open.** Any snapshot just after a large trim keeps the trimmed parts.
+**Elsewhere.** Any snapshot just after a large trim kept the trimmed parts, until [4262](4262-a-snapshot-kept-what-was-just-trimmed.md).
 
 **Test.** `an_overwrite_that_finds_no_room_leaves_the_old_image`.

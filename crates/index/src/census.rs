@@ -135,6 +135,8 @@ pub(crate) struct Allowance {
     /// About so many extents.
     pub steps: u64,
     pub until: Time,
+    /// A snapshot that waits ends the walks, but the first one, which finds the dead parts, not before this.
+    pub holds_snapshots_until: Time,
 }
 
 /// A segment of the window.
@@ -169,6 +171,8 @@ pub(crate) struct Survey {
     window_end: Option<SegmentId>,
     /// The steps that have both walks end before the last census's victims do, for each commit that copies.
     pub steps_per_lot: u64,
+    /// Whether so much may have become garbage that a snapshot should wait for the dead parts to be found.
+    pub holds_snapshots: bool,
     /// The present walk has passed the blocks below this.
     position: u64,
     /// The blocks that the first walk has found, and those written since it began.
@@ -191,6 +195,7 @@ impl Survey {
             victims: None,
             window_end: None,
             steps_per_lot: 0,
+            holds_snapshots: false,
             position: 0,
             live_blocks: 0,
             pinned: (pinned_through, 0),
@@ -274,7 +279,11 @@ impl Survey {
         &mut self,
         tree: &Rc<Tree>,
         changes: &[Extent],
-        Allowance { steps, until }: &mut Allowance,
+        Allowance {
+            steps,
+            until,
+            holds_snapshots_until,
+        }: &mut Allowance,
         take: impl Fn(&mut Self, Sight),
     ) -> Option<()> {
         let end = match tree.root.stamps {
@@ -284,7 +293,10 @@ impl Survey {
         let ranges = gaps(changes, self.position..end);
         let mut walk = Walk::new(tree, &ranges, Priority::Background);
         while !walk.is_finished() {
-            if *steps == 0 || tree.context.now() >= *until || tree.backend.is_awaited() {
+            let now = tree.context.now();
+            let may_hold =
+                self.holds_snapshots && self.victims.is_none() && now < *holds_snapshots_until;
+            if *steps == 0 || now >= *until || !may_hold && tree.backend.is_awaited() {
                 return None;
             }
             walk.advance(|sight| {

@@ -38,6 +38,12 @@ const MAX_QUICK_COST: u64 = 4096;
 /// Nobody can read during a close, and the manager begins the steward's work anew if it stalls for minutes.
 const MAX_CLOSING_WALK: Duration = Duration::from_secs(20);
 
+/// A snapshot keeps the dead parts of its commit for as long as it lives. So it waits for a census, but only if the
+/// garbage since the last one may be this fraction of what is stored and so many blocks, and only so long in a commit.
+const MUCH_GARBAGE_DIVISOR: u64 = 4;
+const MIN_MUCH_GARBAGE_BLOCKS: u64 = 4096;
+const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
+
 const MAX_COPIED_BLOCKS: u64 = 1 << 18;
 const MAX_PAGE_VICTIMS: usize = 1024;
 
@@ -275,6 +281,11 @@ impl Cleaner<'_> {
         if is_pinned { 0 } else { parts.len() as u64 }
     }
 
+    fn may_have_much_garbage(&self) -> bool {
+        let stored_blocks = self.tree.parts().saturating_mul(self.tree.part_blocks());
+        self.churn_blocks >= (stored_blocks / MUCH_GARBAGE_DIVISOR).max(MIN_MUCH_GARBAGE_BLOCKS)
+    }
+
     fn needs_census(&self, census: &Census, progress: &Progress) -> bool {
         let Cleaning {
             wanted_parts,
@@ -344,9 +355,15 @@ impl Cleaner<'_> {
             self.limits.steps
         };
 
-        let mut survey = match census.survey.take() {
+        let backend = &self.tree.backend;
+        let is_due = was_evicted || census.survey.is_some() || self.needs_census(census, progress);
+        let is_due_for_pin =
+            backend.is_pin_wanted() && census.dead.is_empty() && self.may_have_much_garbage();
+        // A census that is under way has counted blocks that may be garbage by now.
+        let is_stale = is_due_for_pin && backend.is_awaited();
+        let mut survey = match census.survey.take().filter(|_| !is_stale) {
             Some(survey) => survey,
-            None if was_evicted || self.needs_census(census, progress) => {
+            None if is_due || is_due_for_pin => {
                 cleaned.has_begun_census = progress.bookmark.window_start.is_none();
                 if self.renewed_blocks > 0 && cleaned.has_begun_census {
                     census.renewal.get_or_insert_default();
@@ -359,6 +376,7 @@ impl Cleaner<'_> {
                 )
                 .await;
                 survey.steps_per_lot = self.steps_per_lot(census);
+                survey.holds_snapshots = self.may_have_much_garbage();
                 survey
             }
             None => return,
@@ -382,17 +400,23 @@ impl Cleaner<'_> {
         };
         let context = &self.tree.context;
         let until = match self.volume.is_used_by(&context.manager_key()) {
+            _ if !is_due => context.now() + MAX_SNAPSHOT_DELAY,
             true => context.now() + MAX_CLOSING_WALK,
             false => Duration::MAX,
         };
         let has_victims = may_copy && self.steps_per_lot(census) > 0;
         let may_wait = !self.cleaning.recount && !was_evicted && !self.volume.log.is_fenced;
+        let may_wait = may_wait && !(survey.holds_snapshots && backend.is_awaited());
         let steps = match has_victims && may_wait && self.is_spread() && survey.steps_per_lot > 0 {
             true => steps.min(MAX_UNSPREAD_STEPS / 4),
             false => steps,
         };
         let steps = steps.max(survey.steps_per_lot * u64::from(may_copy));
-        let allowance = Allowance { steps, until };
+        let allowance = Allowance {
+            steps,
+            until,
+            holds_snapshots_until: context.now() + MAX_SNAPSHOT_DELAY,
+        };
         let walks = survey.advance(self.tree, self.changes, goal, allowance, census);
         cleaned.live_blocks = walks.await;
         progress.bookmark.is_surveying = cleaned.live_blocks.is_none();

@@ -279,6 +279,44 @@ fn a_cleaning_ends_early_when_a_snapshot_waits() {
     assert!(cut_short < whole / 4, "{cut_short} of {whole}");
 }
 
+/// The trim is in the snapshot's commit, or in the one before, whose census is too long for a commit.
+#[test]
+fn a_snapshot_just_after_a_large_trim_keeps_no_dead_parts() {
+    const BLOCKS: u64 = 1 << 15;
+    for is_in_same_commit in [true, false] {
+        let mut setup = Setup::of(BLOCKS);
+        let limits = Limits::new(setup.cache_bytes);
+        setup.limits = Some(limits)
+            .filter(|_| !is_in_same_commit)
+            .map(|it| Limits { steps: 3000, ..it });
+        let mut rig = Rig::new(setup, 1);
+        let edits = Vec::from_iter((0..BLOCKS / 4).map(|it| Edit::Write(4 * it..4 * it + 3)));
+        rig.commit(&edits, Cleaning::default());
+        rig.clean(Cleaning::default());
+        let stored = rig.servers.used_parts();
+
+        let mut trims = vec![Edit::Trim(0..BLOCKS * 5 / 8)];
+        if !is_in_same_commit {
+            assert!(rig.commit(&std::mem::take(&mut trims), Cleaning::default()));
+        }
+        rig.servers.awaited_after_parts.set(Some(0));
+        rig.commit(&trims, Cleaning::default());
+        assert!(rig.servers.used_parts() < stored / 2);
+        rig.check();
+    }
+}
+
+#[test]
+fn a_snapshot_waits_for_no_census_after_a_small_change() {
+    let mut rig = aged(Setup::of(1 << 15));
+    rig.clean(THOROUGH);
+    rig.restart();
+    rig.servers.awaited_after_parts.set(Some(0));
+    let changes = rig.pack(&[Edit::Trim(0..2000)]);
+    let (_, prepared) = rig.prepare(changes, Cleaning::default());
+    assert!(prepared.catalogs.iter().all(|(it, _)| it.drops.is_empty()));
+}
+
 #[test]
 fn a_segment_that_cannot_be_read_holds_up_no_commit() {
     let mut rig = aged(Setup::of(8192));
