@@ -21,4 +21,6 @@ Nothing marks such a segment, and a lying holder may fill the columns as it like
 **What is left.** A commit with over 64 KiB of pages is stored as before. Copies of those need slots, which the charge of a volume does not have, and that charge follows from the record alone. Old blocks that the cleaner moves while a server is down have the same three columns.
 A member does not rebuild its column from a copy, so the health stays bad until later commits have dropped that part, as it does for the commit's own lost data.
 
+Two of the three scripts that 3540 had eased write before the server dies again. The third demands the health `ok`, which that write's own lost segment would spoil.
+
 **Tests.** `old_data_is_read_though_only_three_servers_have_the_newest_index`, with the mutant `repeats_no_pages`. `old_data_is_read_though_only_three_servers_have_a_large_commits_index` is expected to fail.

@@ -23,4 +23,5 @@ It gets the same messages in both cases, for any length of time. The other side 
 
 **Also left.** The reader of a shared log without room needs only 2f+1 answers, and has no lease. A holder's first lease runs from when it gets its record, so an answer of the manager that is delayed past a whole salvage defeats it for 4 s.
 
-**Tests.** `a_former_host_reads_nothing_from_the_three_members_that_a_salvage_has_left_out`, with the mutants `reads_in_isolation` and `salvages_within_lease`. The same with four members is expected to fail.
+**Tests.** `a_former_host_reads_nothing_from_the_three_members_that_a_salvage_has_left_out`, with the mutant `reads_in_isolation`. The same with four members is expected to fail.
+`a_salvage_without_three_members_that_seem_dead_outlasts_the_holders_lease` catches `salvages_within_lease`. It checks only the wait, since no simulated server seems dead to one host and answers another.

@@ -45,7 +45,8 @@ fn lie_in_turn(story: &mut Story, change: impl FnOnce(&mut Story) -> Call) -> u6
     let closer = story.takeover();
     story.wait(2 * BEYOND_THE_SLACK);
     story.cut_off([]);
-    for block in 0..4 {
+    // These span the large write, and so every data column.
+    for block in 0..32 {
         let read = story.read(closer, block);
         story.must_end(read);
     }
@@ -69,9 +70,9 @@ fn a_trim_outlasts_two_lies_over_a_minute_apart_with_no_commit() {
 }
 
 #[test]
-fn a_large_write_that_a_liar_has_dropped_is_committed_after_a_minute() {
+fn a_large_write_that_a_liar_has_dropped_outlasts_another_lie_over_a_minute_later() {
     tell_in_a_fleet(|story, holder| {
-        assert_eq!(lie_in_turn(story, |story| story.write_large(holder)), 1);
+        lie_in_turn(story, |story| story.write_large(holder));
     });
 }
 

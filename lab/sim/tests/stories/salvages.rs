@@ -1,6 +1,7 @@
 //! What is left beyond the fault bound.
 
 use stonework_lab_sim::{Action, Setup, Site, Story};
+use stonework_map::ServerId;
 use stonework_volume::{Role, Tuning};
 
 #[test]
@@ -121,4 +122,27 @@ fn a_former_host_reads_nothing_from_the_three_members_that_a_salvage_has_left_ou
 #[should_panic(expected = "a promise is broken: Wrong")]
 fn a_former_host_reads_nothing_from_the_four_members_that_a_salvage_has_left_out() {
     read_behind_a_salvage(4);
+}
+
+/// A closer waits for silent members anyway, but not for those whose ports are closed to it.
+#[test]
+fn a_salvage_without_three_members_that_seem_dead_outlasts_the_holders_lease() {
+    Story::tell(|story| {
+        story.place_logs_on([0, 1, 2, 6, 7, 8]);
+        story.takeover();
+        story.step(Action::Move);
+        story.place_logs_on(0..6);
+        (6..9).for_each(|it| story.world.stop_server(ServerId(it)));
+
+        let closer = story.takeover();
+        story.heartbeats(0..6);
+        story.salvage(6..9);
+        let write = story.write(closer, 0);
+        story.wait(3);
+        assert!(
+            !write.is_done(),
+            "a promise is broken: Wrong: another host has written while the holder's lease runs"
+        );
+        assert!(story.must_end(write));
+    });
 }
