@@ -16,6 +16,7 @@
 //! **Invariant.** A volume that holds nothing has room. The gateway holds no more than both budgets
 //! together, and about a block for each worker.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
@@ -78,6 +79,19 @@ impl Kind {
             Self::Trim | Self::Status => (length / LENGTH_PER_SEARCH_BYTE).min(MAX_SEARCH_BYTES),
         };
         (REQUEST_OVERHEAD_BYTES + bytes).max(MIN_WEIGHT_BYTES)
+    }
+
+    /// What a request of these bytes is charged once it is in hand. A write or a trim keeps the whole of each block
+    /// that it covers in part.
+    pub fn weight_with_edges(self, bytes: &Range<u64>, block_bytes: u64) -> u64 {
+        let length = bytes.end - bytes.start;
+        let touched = bytes.end.div_ceil(block_bytes) - bytes.start / block_bytes;
+        let covered = (bytes.end / block_bytes).saturating_sub(bytes.start.div_ceil(block_bytes));
+        match self {
+            Self::Read | Self::Status => self.weight_of(length),
+            Self::Write => self.weight_of(touched * block_bytes),
+            Self::Trim => self.weight_of(length) + (touched - covered) * block_bytes,
+        }
     }
 
     /// The longest request that fits into this room, or into that of one block.
@@ -310,6 +324,18 @@ mod tests {
 
         accounts[0].adjust(16 << 20, 0);
         assert_eq!(accounts[4].room_bytes(), last_share_bytes);
+    }
+
+    #[test]
+    fn a_write_or_a_trim_is_charged_each_block_that_it_covers_in_part() {
+        let kib = |kind: Kind, bytes: Range<u64>| kind.weight_with_edges(&bytes, 64 << 10) >> 10;
+        assert_eq!(kib(Kind::Write, 4096..8192), 65);
+        assert_eq!(kib(Kind::Write, 65535..65537), 129);
+        assert_eq!(kib(Kind::Write, 0..65536), 65);
+        assert_eq!(kib(Kind::Trim, 4096..8192), 69);
+        assert_eq!(kib(Kind::Trim, 4096..200_000), 133);
+        assert_eq!(kib(Kind::Trim, 0..65536), 5);
+        assert_eq!(kib(Kind::Read, 4096..8192), 5);
     }
 
     #[test]

@@ -147,7 +147,8 @@ impl Parts {
         };
 
         self.rest.start += length;
-        self.part_weight_bytes = Some(self.kind.weight_of(length));
+        self.part_weight_bytes =
+            Some((self.kind).weight_with_edges(&request.bytes(), self.block_bytes));
         if std::mem::replace(&mut self.has_begun, true) {
             Step::Start(request, self.record.take())
         } else {

@@ -365,6 +365,18 @@ fn a_volume_that_is_full_of_writes_takes_more_only_from_a_connection_that_has_no
 }
 
 #[test]
+fn a_write_across_two_blocks_is_charged_both_until_it_ends() {
+    let gateway = Gateway::new();
+    let (mut guest, account) = (gateway.connect(), &gateway.export.account);
+    let room_bytes = account.room_bytes();
+    let write = guest.request(CMD_WRITE, 4095, 2, &[7; 2]);
+    assert!(room_bytes - account.room_bytes() >= 2 * 4096);
+
+    guest.finish(write, Ok(Reply::Done));
+    assert_eq!(account.room_bytes(), room_bytes);
+}
+
+#[test]
 fn a_write_for_which_there_is_no_room_is_taken_in_parts() {
     let gateway = Gateway::new();
     let mut guest = gateway.connect();
