@@ -11,10 +11,15 @@ use stonework_map::{Line, Mark, SegmentId, Volume, VolumeId};
 use crate::CensusMemory;
 use crate::census::Census;
 use crate::cleaner::Bookmark;
+use crate::copy::window::CopyWindow;
 use crate::page::{Page, Pointer};
 
 /// What the cache's own tables take for an item, with their unused room.
 const ITEM_OVERHEAD_BYTES: usize = 256;
+
+/// The least and the most blocks that copies have in flight, beside the cache. With their coded columns they take two and a half times that.
+const MIN_COPY_BYTES: usize = 16 << 20;
+const MAX_COPY_BYTES: usize = 32 << 20;
 
 /// One commit of a volume, and those which one [`Index`](crate::Index) has prepared after it.
 ///
@@ -84,6 +89,7 @@ struct State {
     bookmarks: FxHashMap<VolumeId, Bookmark>,
     last_lineage: u64,
     census_memory: CensusMemory,
+    copies: CopyWindow,
 }
 
 impl State {
@@ -112,6 +118,7 @@ impl PageCache {
             bookmarks: FxHashMap::default(),
             last_lineage: 0,
             census_memory: CensusMemory::default(),
+            copies: CopyWindow::new(bytes.clamp(MIN_COPY_BYTES, MAX_COPY_BYTES)),
         })))
     }
 
@@ -126,6 +133,10 @@ impl PageCache {
 
     pub(crate) fn census_memory(&self) -> CensusMemory {
         self.state().census_memory.clone()
+    }
+
+    pub(crate) fn copies(&self) -> CopyWindow {
+        self.state().copies.clone()
     }
 
     /// The memory that is in use, apart from what is lent.

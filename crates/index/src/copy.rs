@@ -1,5 +1,7 @@
 //! Copies live blocks into new segments.
 
+pub(crate) mod window;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
@@ -8,11 +10,12 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use stonework_map::{
-    Certified, Cipher, Grain, Line, MAX_SEGMENT_BLOCKS, Mark, SegmentId, VolumeId,
+    BLOCK_BYTES, Certified, Cipher, Grain, Line, MAX_SEGMENT_BLOCKS, Mark, SegmentId, VolumeId,
 };
 use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
+use self::window::Groups;
 use crate::extent::{Extent, Value};
 use crate::tree::Tree;
 
@@ -98,8 +101,11 @@ pub(crate) async fn copy(
     let batches = cut(&originals.extents, || {
         BATCH_BLOCKS / part_blocks * part_blocks
     });
+    let sources = originals.lines.keys().map(|segment| segment.group);
+    let targets = tree.record.shares.iter().map(|share| share.group);
+    let groups = Groups::new(sources.chain(targets).collect());
     let mut batches =
-        batches.map(|batch| copy_batch(tree, mark, haste.get(), &originals.lines, batch));
+        batches.map(|batch| copy_batch(tree, mark, haste, &groups, &originals.lines, batch));
     let mut running = FuturesUnordered::new();
 
     let mut all = Copies::default();
@@ -120,16 +126,21 @@ pub(crate) async fn copy(
 async fn copy_batch(
     tree: &Tree,
     mark: Mark,
-    haste: Haste,
+    haste: &Cell<Haste>,
+    groups: &Groups,
     lines: &FxHashMap<SegmentId, Line>,
     mut batch: Vec<Extent>,
 ) -> Copies {
+    let bytes = batch.iter().map(Extent::len).sum::<u64>() as usize * BLOCK_BYTES;
+    let (window, is_wanted) = (tree.cache.copies(), || !haste.get().is_cut_short(tree));
+    let room = window.take(&tree.context, groups, bytes, is_wanted).await;
+
     let mut wanted = BTreeMap::<_, Vec<u16>>::new();
     for (segment, blocks) in batch.iter().map(source) {
         let blocks = blocks.map(|block| block as u16);
         wanted.entry(segment).or_default().extend(blocks);
     }
-    if haste.is_cut_short(tree) {
+    if room.is_none() {
         return Copies {
             unread: wanted.into_keys().collect(),
             ..Copies::default()
@@ -138,7 +149,7 @@ async fn copy_batch(
     let reads = stream::iter(wanted).map(|(segment, blocks)| async move {
         (segment, read(tree, lines.get(&segment), blocks).await)
     });
-    let read: BTreeMap<_, _> = reads.buffer_unordered(haste.reads()).collect().await;
+    let read: BTreeMap<_, _> = reads.buffer_unordered(haste.get().reads()).collect().await;
 
     let mut copies = Copies::default();
     let unread = read.iter().filter(|(_, blocks)| blocks.is_none());

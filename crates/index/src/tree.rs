@@ -44,7 +44,7 @@ pub(crate) struct Tree {
     /// No block below this one is inherited, as far as we can be sure.
     pub flattened_blocks: u64,
     /// The first record that was seen with the commit.
-    record: Verified<Volume>,
+    pub record: Verified<Volume>,
     /// The place of the commit among the pins of that record, unless it is the last commit.
     pin: Option<usize>,
     /// Set once the cached lines are those of a later commit, which this tree must not overwrite.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod cleaning;
+mod copy_window;
 mod differences;
 mod format;
 mod hostile;
