@@ -4,7 +4,7 @@
 Each line of the files `cases/*.txt` is the command of one schedule, which exits with 0 if the promise holds, and with 1
 if it is broken. A line of the form `COMMAND => TEXT` belongs to a known issue of the README. It is expected to fail, and
 passes only if the command exits with 1 and has printed TEXT. So it fails both on another failure and once the bug is fixed.
-An open bug that shows only if it wins a race needs a story instead.
+An open bug that shows only at some loads of the machine has `COMMAND ~> TEXT`. That may also exit with 0, and says which it got.
 Any case fails if one of Stonework's processes panics in it, whatever its exit status and whatever is expected of it.
 A schedule that needs what the machine does not allow, such as FUSE, prints why and exits with 77. It is shown as NOT RUN.
 So are those in `finds/`, unless root plays them and may make namespaces. With --skip-nothing, as in CI, such a case fails.
@@ -59,12 +59,14 @@ class Case:
     command: str
     expected_text: str
     usual_seconds: int
+    depends_on_load: bool
 
     @staticmethod
     def parse(line: str) -> "Case":
         duration = re.match(r"\[(\d+) s\]", line)
-        command, _, expected_text = line[duration.end() if duration else 0 :].partition("=>")
-        return Case(command.strip(), expected_text.strip(), int(duration[1]) if duration else 0)
+        depends_on_load = "~>" in line
+        command, _, expected_text = line[duration.end() if duration else 0 :].partition("~>" if depends_on_load else "=>")
+        return Case(command.strip(), expected_text.strip(), int(duration[1]) if duration else 0, depends_on_load)
 
 
 @dataclass
@@ -90,7 +92,7 @@ class Outcome:
             return None if self.may_be_skipped else "this machine cannot run it, and no case may be skipped"
         if not expected_text:
             return f"exit status {self.status}" if self.status else None
-        if self.status == 1 and expected_text in self.output:
+        if self.status == 1 and expected_text in self.output or self.status == 0 and self.case.depends_on_load:
             return None
         return f"exit status {self.status}, but it is expected to exit with 1 and print `{expected_text}`"
 
@@ -147,8 +149,10 @@ def play(case: Case, sandbox: Sandbox, jobs: queue.Queue[Job], arguments: argpar
         result = f"FAILED {duration}, {failure}\n{outcome.output[-6000:]}"
     elif outcome.was_skipped():
         result = f"NOT RUN: {outcome.output.strip()}"
+    elif case.expected_text:
+        result = f"{'fails as expected' if outcome.status else 'the open bug did not show'} {duration}"
     else:
-        result = f"{'fails as expected' if case.expected_text else 'ok'} {duration}"
+        result = f"ok {duration}"
     print(f"{case.command} ... {result}\n", end="", flush=True)
     return outcome
 

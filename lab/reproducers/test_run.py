@@ -15,12 +15,12 @@ HERE = Path(__file__).resolve().parent
 PANIC = 'echo "a node panicked at main.rs" > $STONEWORK_CRASH_DIR/report'
 
 
-def play(script: str, *options: str, expected: str = "", name: str = "case.sh") -> tuple[int, str]:
+def play(script: str, *options: str, expected: str = "", name: str = "case.sh", arrow: str = "=>") -> tuple[int, str]:
     """The exit status and the output of run.py, for one case."""
     with tempfile.TemporaryDirectory() as directory:
         case, cases = Path(directory, name), Path(directory, "cases.txt")
         case.write_text(script)
-        cases.write_text(f"{case} => {expected}" if expected else str(case))
+        cases.write_text(f"{case} {arrow} {expected}" if expected else str(case))
         command = [sys.executable, "-B", str(HERE / "run.py"), "--cases", str(cases), *options]
         done = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     return done.returncode, done.stdout
@@ -55,6 +55,12 @@ with Cluster(servers=0, gateways=0) as c:
     def test_an_expected_failure_must_show_and_be_the_one_that_is_named(self) -> None:
         for script in "echo DEFECT", "echo another; exit 1", "echo DEFECT; exit 2":
             self.check(play(script, expected="DEFECT"), 1, "1 failed")
+
+    def test_a_bug_that_depends_on_the_load_may_stay_hidden_but_no_other_may_show(self) -> None:
+        self.check(play("true", expected="DEFECT", arrow="~>"), 0, "the open bug did not show")
+        self.check(play("echo DEFECT; exit 1", expected="DEFECT", arrow="~>"), 0, "fails as expected")
+        for script in "echo another; exit 1", "echo DEFECT; exit 2":
+            self.check(play(script, expected="DEFECT", arrow="~>"), 1, "1 failed")
 
     def test_a_skipped_case_fails_only_where_nothing_may_be_skipped(self) -> None:
         self.check(play("exit 77"), 0, "1 not run")

@@ -6,9 +6,11 @@
 
 pub mod client;
 mod command;
+mod manager;
 pub mod server;
 
 pub use command::{LieArguments, LieClientArguments, run_lie, run_lie_client};
+pub use manager::{LieManagerArguments, run_lie_manager};
 use stonework_wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
 
 fn link_options() -> stonework_net::Options {
