@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::sign::CertifiedKey;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use stonework_control::DatabaseSpace;
@@ -105,10 +107,7 @@ impl Client {
             ));
         }
         let identity = match (&config.ca_file, &config.certificate_file, &config.key_file) {
-            (Some(_), Some(chain), Some(key)) => Some(ClientCert::new_with_certs(
-                &certificates(chain)?,
-                private(key)?,
-            )),
+            (Some(_), Some(chain), Some(key)) => Some(identity(chain, key)?),
             (_, None, None) => None,
             _ => {
                 return Err(invalid(
@@ -338,7 +337,43 @@ fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>, DatabaseError>
     }
 }
 
-fn private(path: &Path) -> Result<PrivateKey<'static>, DatabaseError> {
-    PrivateKey::from_pem(&read(path)?)
-        .map_err(|_| invalid(format!("{} holds no key in PEM", path.display())))
+/// ureq panics at its first call on a pair that rustls refuses, so rustls is asked here.
+fn identity(chain_file: &Path, key_file: &Path) -> Result<ClientCert, DatabaseError> {
+    let no_key = || invalid(format!("{} holds no key in PEM", key_file.display()));
+    let chain = certificates(chain_file)?;
+    let key = PrivateKey::from_pem(&read(key_file)?).map_err(|_| no_key())?;
+
+    let pair = CertifiedKey::from_der(
+        chain.iter().map(|it| it.der().to_vec().into()).collect(),
+        PrivateKeyDer::try_from(key.der().to_vec()).map_err(|_| no_key())?,
+        &rustls::crypto::aws_lc_rs::default_provider(),
+    );
+    pair.map_err(|error| {
+        invalid(format!(
+            "cannot use {} with {}: {error}; the first certificate must be that key's, and of X.509 version 3, \
+             which OpenSSL makes only if it is given an extension",
+            chain_file.display(),
+            key_file.display()
+        ))
+    })?;
+    Ok(ClientCert::new_with_certs(&chain, key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_taken_only_with_its_own_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let [own, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed([]).unwrap());
+        let is_taken = |chain: String| {
+            let [chain_file, key_file] = ["chain", "key"].map(|it| directory.path().join(it));
+            std::fs::write(&chain_file, chain).unwrap();
+            std::fs::write(&key_file, own.signing_key.serialize_pem()).unwrap();
+            identity(&chain_file, &key_file).is_ok()
+        };
+        assert!(is_taken(own.cert.pem() + &other.cert.pem()));
+        assert!(!is_taken(other.cert.pem()) && !is_taken(other.cert.pem() + &own.cert.pem()));
+    }
 }
