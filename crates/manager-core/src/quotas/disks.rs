@@ -85,7 +85,13 @@ pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
 
 /// By how many parts that is so.
 pub(crate) fn excess_parts(registry: &Registry, server: ServerId) -> u64 {
-    let excess = |usable_parts| needed_parts(registry, server).saturating_sub(usable_parts / 5 * 4);
+    excess_parts_with(registry, server, 0)
+}
+
+/// By how many it would be so with these parts more.
+pub(crate) fn excess_parts_with(registry: &Registry, server: ServerId, more_parts: u64) -> u64 {
+    let needed_parts = || needed_parts(registry, server).saturating_add(more_parts);
+    let excess = |usable_parts| needed_parts().saturating_sub(usable_parts / 5 * 4);
     usable_parts(registry, server).map_or(0, excess)
 }
 

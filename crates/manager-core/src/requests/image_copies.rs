@@ -10,14 +10,17 @@
 //! Each step follows from the state alone, so a restart goes on with it, and an image that was published by an earlier
 //! release gets its copy too.
 
+use std::collections::BTreeMap;
+
 use stonework_control::{Cause, Placement, Refusal, RefusalKind};
-use stonework_map::{PinId, VolumeId};
+use stonework_map::{PinId, ServerId, VolumeId};
+use stonework_mutant::mutant;
 
 use super::clones::{self, New, Placing};
 use crate::audit::audit;
 use crate::destruction::{Proof, destroy};
-use crate::names;
-use crate::registry::{Registry, draft_name};
+use crate::registry::{Registry, draft_name, members};
+use crate::{names, quotas};
 
 const SNAPSHOT_NAME: &str = "image";
 
@@ -79,7 +82,6 @@ fn begin(
         volume_id = draft.0,
         "began the copy of a public image"
     );
-    registry.want_flattening(draft, true);
     Ok(())
 }
 
@@ -94,9 +96,47 @@ fn advance(registry: &mut Registry, image: (VolumeId, PinId), draft: VolumeId, n
         destroy(registry, Proof::DraftIsNeedless(draft));
     } else if !record.view.inherits {
         registry.want_snapshot(draft, SNAPSHOT_NAME.into(), now_seconds);
-    } else if !record.is_flattening() {
+    } else if !record.is_flattening() && has_spare_room(registry, draft) {
         registry.want_flattening(draft, true);
     }
+}
+
+/// Nobody may have asked for the copy, so it must cost no guest its room and no volume its place in the trash.
+fn has_spare_room(registry: &Registry, draft: VolumeId) -> bool {
+    let is_copying = |it: &VolumeId| {
+        *it == draft || registry.volume(*it).is_flattening() || !is_settled(registry, *it)
+    };
+    let mut coming = BTreeMap::<ServerId, u64>::new();
+    for record in registry
+        .drafts()
+        .into_iter()
+        .filter(is_copying)
+        .map(|it| registry.volume(it))
+    {
+        let catalogs = record.ancestors().iter().flat_map(|it| &it.catalogs);
+        let inherited_parts: u64 = catalogs.map(|it| it.1.parts).sum();
+        for server in record
+            .shares
+            .iter()
+            .flat_map(|it| members(registry.group(it.group)))
+        {
+            *coming.entry(server).or_default() +=
+                inherited_parts.div_ceil(record.shares.len() as u64);
+        }
+    }
+
+    let lacks_room =
+        |it: ServerId| quotas::room_parts(registry, it).is_some_and(|room| room < coming[&it]);
+    let gets_nearly_full = |it: &ServerId| quotas::excess_parts_with(registry, *it, coming[it]) > 0;
+    let mut groups = registry
+        .volume(draft)
+        .shares
+        .iter()
+        .map(|it| registry.group(it.group));
+    groups.all(|group| {
+        !members(group).any(lacks_room)
+            && members(group).filter(gets_nearly_full).count() <= group.code.faults()
+    }) || mutant!(copies_images_without_room)
 }
 
 /// Whether the record is the newest, and has all that was wanted of it.
@@ -112,7 +152,7 @@ fn is_settled(registry: &Registry, draft: VolumeId) -> bool {
 pub(super) fn not_yet(image: &str) -> Refusal {
     let message = format!("the public image {image} can be cloned once it has been copied");
     (Refusal::new(RefusalKind::Unavailable, message).because(Cause::Flattening))
-        .hint("repeat this later; the copy waits while the disks are full")
+        .hint("repeat this later; the copy waits while it would fill the disks beyond 80%")
 }
 
 /// What the status says of those images.
@@ -121,7 +161,7 @@ pub(crate) fn note(registry: &Registry) -> Option<String> {
     let names = Vec::from_iter(registry.uncopied_images().map(name));
     (!names.is_empty()).then(|| {
         format!(
-            "these public images cannot be cloned until they have been copied, which needs room: {}",
+            "these public images cannot be cloned until they have been copied, which must leave the disks under 80% full: {}",
             names::list(names.iter().map(String::as_str))
         )
     })

@@ -152,3 +152,28 @@ fn nobody_can_change_the_volume_in_which_an_image_is_copied() {
     let draft = names(&mut world).pop().unwrap();
     assert_eq!(world.attach(B, &draft, true), Err(RefusalKind::InUse));
 }
+
+#[test]
+fn an_image_is_copied_only_into_room_that_nobody_else_needs() {
+    let mut world = World::with_disks(6, 1024, 1 << 30).with_trash(crate::trash::TRASH_TIME);
+    for (name, mebibytes) in [("image", 72), ("old", 4), ("ballast", 48)] {
+        world.create_on(A, name, mebibytes * MIB);
+        world.fill(A, name, mebibytes, 1).unwrap();
+        world.commit(A, name);
+    }
+    world.snap("image@1");
+    crate::trash::delete(&mut world, "old");
+    set_public(&mut world, true);
+    world.run(30 * SECOND);
+    assert!(
+        crate::trash::trash(&mut world) == ["old"],
+        "a promise is broken: Lost: the copy of an image has purged the trash"
+    );
+    assert!(clone(&mut world, "image@1", "early").is_err());
+
+    world.detach("ballast");
+    let (name, force) = ("ballast".into(), true);
+    (world.admin(AdminRequest::PurgeVolume { name, force })).unwrap();
+    world.run_until(|world| clone(world, "image@1", "late").is_ok());
+    assert_eq!(crate::trash::trash(&mut world), ["old"]);
+}
