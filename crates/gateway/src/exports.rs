@@ -151,6 +151,8 @@ pub(crate) struct Exports {
     /// When an export was last retired, and so the record of its connections was lost.
     retired_at: Mutex<Option<Instant>>,
     closed: AtomicBool,
+    /// Whether the next gateway is sure to collect [parked](crate::handover::parking) connections.
+    pub may_park: AtomicBool,
 }
 
 impl Exports {
@@ -161,6 +163,7 @@ impl Exports {
             budget,
             retired_at: Mutex::default(),
             closed: AtomicBool::new(false),
+            may_park: AtomicBool::new(false),
         }
     }
 

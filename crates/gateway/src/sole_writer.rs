@@ -129,6 +129,16 @@ impl SoleWriter {
             Some(writer) if processes.keeps_its_place(writer) => return Err(writer.pid),
             _ => {}
         }
+        self.appoint(&mut processes, pid);
+        Ok(())
+    }
+
+    /// The predecessor says that this process is the writer. The file may be older, since release 0.3.0 leaves it alone.
+    pub fn inherit(&self, pid: u32) {
+        self.appoint(&mut self.processes(), pid);
+    }
+
+    fn appoint(&self, processes: &mut Processes, pid: u32) {
         let writer = Writer {
             pid,
             identity: peer::identity_of(pid),
@@ -136,7 +146,6 @@ impl SoleWriter {
         };
         self.save(Some(&writer));
         processes.writer = Some(writer);
-        Ok(())
     }
 
     /// A failure here must not cost the guest its write.
@@ -154,5 +163,24 @@ impl SoleWriter {
         self.processes
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_predecessors_word_outweighs_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || SoleWriter::open(directory.path().join("writer"));
+        let (former, present) = (std::process::id(), std::os::unix::process::parent_id());
+        open().claim(former).unwrap();
+        assert_eq!(open().claim(present), Err(former));
+
+        let successor = open();
+        successor.inherit(present);
+        assert_eq!(successor.claim(present), Ok(()));
+        assert_eq!(open().claim(former), Err(present));
     }
 }

@@ -377,7 +377,7 @@ impl Worker {
                 continue;
             };
             if self.is_winding_down {
-                entry.session.stop();
+                entry.session.stop(&self.context);
             }
             let mut route = |ticket: RequestTicket| {
                 let in_flight = InFlightRequest {

@@ -111,7 +111,7 @@ impl Session {
             (None, _, Client::Guest(pid) | Client::Process(pid)) if state.has_own_socket => {
                 process = Some(export.sole_writer.add_connection(pid, peer));
                 if state.is_sole_writer {
-                    let _ = export.sole_writer.claim(pid);
+                    export.sole_writer.inherit(pid);
                 }
             }
             (None, ..) => {}

@@ -1,13 +1,14 @@
 //! How a sharer's session waits to be [parked](crate::handover::parking) while the gateway stops.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::Registry;
 use stonework_client::Request;
 use stonework_nbd::{Doubts, Slot, Suspended, SuspendedDoubt};
 
-use super::{RequestTicket, Session, SessionStage, log_dropped_client};
+use super::{RequestTicket, Session, SessionContext, SessionStage, log_dropped_client};
 use crate::handover::Moving;
 
 /// A client that had a write answered this recently may be between two pieces of its guest's write.
@@ -23,9 +24,10 @@ pub(super) struct Parking {
 
 impl Session {
     /// The gateway is stopping. The session ends its requests, and then hangs up or waits to be parked.
-    pub fn stop(&mut self) {
+    pub fn stop(&mut self, context: &SessionContext) {
         let is_here = (self.export.as_ref()).is_some_and(|it| !it.departure.has_moved());
         let is_parkable = is_here
+            && context.exports.may_park.load(Ordering::SeqCst)
             && self.sharer.as_ref().is_some_and(|it| it.is_parkable())
             && self.socket.as_ref().is_some_and(|it| it.can_move())
             && self.stage == SessionStage::Serving

@@ -36,7 +36,9 @@ fn mbr(head: &[u8]) -> Option<u64> {
             (0 | 0x80, _) => Some((le32(entry, 8)? + le32(entry, 12)?) * SECTOR_BYTES),
             _ => None,
         });
-    ends.collect::<Option<Vec<_>>>()?.into_iter().max()
+    // A table without a partition names no end.
+    let end = ends.collect::<Option<Vec<_>>>()?.into_iter().max();
+    end.filter(|&it| it > 0)
 }
 
 /// The upper half of the count of blocks is left out, which only makes the answer smaller.
@@ -89,5 +91,6 @@ mod tests {
             (0..=extreme.len()).for_each(|length| _ = least_bytes(&extreme[..length]));
         }
         assert_eq!(least_bytes(&[0; 8192]), None);
+        assert_eq!(least_bytes(&[&[0; 510][..], &[0x55, 0xaa]].concat()), None);
     }
 }
