@@ -14,10 +14,12 @@ A batch that waits looks four times a second whether a snapshot or a guest wants
 **Designs that lost,** on paper only:
 
 - The window of reads, with a lane for each volume. An empty lane always admits one, so 300 volumes keep 300 batches.
-- The same with a lane for each set of groups. That is a lane for each volume in a large cluster, and in a small one a volume that waits for its quota stops all cleaning.
+- The same with a lane for each set of servers. That is a lane for each volume in a large cluster, and in a small one a volume that waits for its quota stops all cleaning.
 - Giving up a late batch. On a slow link every batch is late, and nothing would ever be copied.
 
-**Cost.** A worker's volumes together have 16 to 32 MiB in flight, which bounds their cleaning on slow disks. Beside stalled copies that fill the window, the volumes of one set of groups copy one batch at a time.
+The lanes were first named by groups. But six servers have many groups, and with two of them hung, 200 flattenings took 2,140 MiB. So they are named by servers, and the same takes 885 MiB.
+
+**Cost.** A worker's volumes together have 16 to 32 MiB in flight, which bounds their cleaning on slow disks. Beside stalled copies that fill the window, the volumes of one set of servers copy one batch at a time.
 These are of one run each, on four cores that also compiled, so only the memory can be compared well:
 
 | | before | after |
@@ -29,7 +31,7 @@ These are of one run each, on four cores that also compiled, so only the memory 
 | their slowest write | 15 s | 27 s |
 | a lone flattening of 400 MiB, three times | 3.3 to 5.4 s | 2.4 to 2.6 s |
 
-**What is left.** While servers answer reads and no quorum stores, each distinct set of groups keeps a batch beyond the window, and one more whenever the outage's length doubles. If many such sets are queued, a healthy volume's first batch waits 2 s for each window's worth of them.
+**What is left.** While servers answer reads and no quorum stores, each distinct set of servers keeps a batch beyond the window, and one more whenever the outage's length doubles. If many such sets are queued, a healthy volume's first batch waits 2 s for each window's worth of them.
 The logs that a restart closes take no room. Their data are what the last process had in its budget for unpacked writes, but the fragments in flight are charged to nobody.
 
 **Tests.** Those of `index/src/tests/copy_window.rs`.

@@ -1,11 +1,14 @@
 //! All that the index asks of servers, so that tests can play thousands of commits without them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use stonework_catalog::Catalogs;
 use stonework_map::{
-    CatalogChange, CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, VolumeId,
+    CatalogChange, CatalogRoot, Certified, Cipher, GroupId, Line, Mark, SegmentId, ServerId,
+    VolumeId,
 };
 use stonework_segment::Segments;
 use stonework_task::Unavailable;
@@ -36,6 +39,11 @@ pub(crate) trait Backend {
 
     /// The groups over which those are spread.
     fn groups(&self) -> usize;
+
+    /// The members of these groups.
+    fn servers_of(&self, _groups: BTreeSet<GroupId>) -> BTreeSet<ServerId> {
+        BTreeSet::new()
+    }
 
     /// Only guests' blocks are encrypted, and pages are not.
     fn cipher(&self, volume: VolumeId) -> &Cipher;
@@ -105,6 +113,13 @@ impl Backend for Servers {
 
     fn groups(&self) -> usize {
         self.segments.session().volume().shares.len()
+    }
+
+    fn servers_of(&self, groups: BTreeSet<GroupId>) -> BTreeSet<ServerId> {
+        let credentials = self.segments.session().credentials();
+        let groups = groups.into_iter().filter_map(|id| credentials.group(id));
+        let members = groups.flat_map(|group| &group.members);
+        members.map(|member| member.endpoint.server).collect()
     }
 
     fn cipher(&self, volume: VolumeId) -> &Cipher {

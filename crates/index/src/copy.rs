@@ -15,7 +15,7 @@ use stonework_map::{
 use stonework_mutant::mutant;
 use stonework_wire::Priority;
 
-use self::window::Groups;
+use self::window::ServerSet;
 use crate::extent::{Extent, Value};
 use crate::tree::Tree;
 
@@ -103,9 +103,9 @@ pub(crate) async fn copy(
     });
     let sources = originals.lines.keys().map(|segment| segment.group);
     let targets = tree.record.shares.iter().map(|share| share.group);
-    let groups = Groups::new(sources.chain(targets).collect());
+    let servers = ServerSet::new(tree.backend.servers_of(sources.chain(targets).collect()));
     let mut batches =
-        batches.map(|batch| copy_batch(tree, mark, haste, &groups, &originals.lines, batch));
+        batches.map(|batch| copy_batch(tree, mark, haste, &servers, &originals.lines, batch));
     let mut running = FuturesUnordered::new();
 
     let mut all = Copies::default();
@@ -127,13 +127,13 @@ async fn copy_batch(
     tree: &Tree,
     mark: Mark,
     haste: &Cell<Haste>,
-    groups: &Groups,
+    servers: &ServerSet,
     lines: &FxHashMap<SegmentId, Line>,
     mut batch: Vec<Extent>,
 ) -> Copies {
     let bytes = batch.iter().map(Extent::len).sum::<u64>() as usize * BLOCK_BYTES;
     let (window, is_wanted) = (tree.cache.copies(), || !haste.get().is_cut_short(tree));
-    let room = window.take(&tree.context, groups, bytes, is_wanted).await;
+    let room = window.take(&tree.context, servers, bytes, is_wanted).await;
 
     let mut wanted = BTreeMap::<_, Vec<u16>>::new();
     for (segment, blocks) in batch.iter().map(source) {

@@ -5,7 +5,7 @@
 //!
 //! **Rule.** A batch takes room before it reads, and returns it once it is stored. Batches are admitted in order.
 //! If no room changes hands for [`PATIENCE_TICKS`], those that have it count as *stalled*, and others may go past them.
-//! Batches of the same groups would probably stall too, so they share a *lane*, which lets only one past. The next follows
+//! Batches of the same servers would probably stall too, so they share a *lane*, which lets only one past. The next follows
 //! when one of the lane ends, or else after a pause that doubles, since one volume may have stalled by itself.
 //!
 //! **Invariant.** Only copies take room, and a batch that has room waits only for servers. So no write holds what its cleaner
@@ -17,15 +17,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use stonework_map::GroupId;
+use stonework_map::ServerId;
 use stonework_task::{Context, first};
 
 /// How often a waiting batch looks whether it is still wanted, and whether anything has moved.
 const TICK: Duration = Duration::from_millis(250);
 const PATIENCE_TICKS: u64 = 8;
 
-/// The groups that a copy may read or write, which name its lane.
-pub(crate) type Groups = Arc<BTreeSet<GroupId>>;
+/// The servers that a copy may read or write, which name its lane.
+pub(crate) type ServerSet = Arc<BTreeSet<ServerId>>;
 
 /// The room of one thread and its keeper. Cheap to clone.
 #[derive(Clone)]
@@ -39,7 +39,7 @@ pub(crate) struct Room {
 
 struct Batch {
     id: u64,
-    groups: Groups,
+    servers: ServerSet,
     bytes: usize,
     is_stalled: bool,
 }
@@ -62,7 +62,7 @@ struct State {
     last_turn: u64,
     waiting: VecDeque<(Batch, oneshot::Sender<()>)>,
     admitted: Vec<Batch>,
-    lanes: BTreeMap<Groups, Lane>,
+    lanes: BTreeMap<ServerSet, Lane>,
 }
 
 /// For how many ticks a count of turns has stood still.
@@ -92,12 +92,12 @@ impl CopyWindow {
     pub async fn take(
         &self,
         context: &Context,
-        groups: &Groups,
+        servers: &ServerSet,
         bytes: usize,
         is_wanted: impl Fn() -> bool,
     ) -> Option<Room> {
         let (sender, mut admission) = oneshot::channel();
-        let id = self.state().enqueue(groups.clone(), bytes, sender);
+        let id = self.state().enqueue(servers.clone(), bytes, sender);
         let window = self.clone();
         let room = Room { window, id };
 
@@ -107,7 +107,7 @@ impl CopyWindow {
             if first((&mut admission).map(|_| true), tick).await {
                 return is_wanted().then_some(room);
             }
-            self.state().tick(groups, &mut of_window, &mut of_lane);
+            self.state().tick(servers, &mut of_window, &mut of_lane);
         }
         None
     }
@@ -124,12 +124,12 @@ impl Drop for Room {
 }
 
 impl State {
-    fn enqueue(&mut self, groups: Groups, bytes: usize, sender: oneshot::Sender<()>) -> u64 {
+    fn enqueue(&mut self, servers: ServerSet, bytes: usize, sender: oneshot::Sender<()>) -> u64 {
         assert!(bytes <= self.max_bytes, "a batch fits into an empty window");
         self.last_id += 1;
         let batch = Batch {
             id: self.last_id,
-            groups,
+            servers,
             bytes,
             is_stalled: false,
         };
@@ -140,13 +140,13 @@ impl State {
 
     fn remove(&mut self, id: u64) {
         if let Some(index) = self.admitted.iter().position(|it| it.id == id) {
-            let Batch { groups, .. } = self.admitted.swap_remove(index);
-            if self.admitted.iter().any(|it| it.groups == groups) {
-                let lane = self.turn_of(&groups);
+            let Batch { servers, .. } = self.admitted.swap_remove(index);
+            if self.admitted.iter().any(|it| it.servers == servers) {
+                let lane = self.turn_of(&servers);
                 (lane.is_open, lane.probes) = (true, 0);
             } else {
                 self.last_turn += 1;
-                self.lanes.remove(&groups);
+                self.lanes.remove(&servers);
             }
         } else {
             self.waiting.retain(|(batch, _)| batch.id != id);
@@ -154,13 +154,13 @@ impl State {
         self.admit();
     }
 
-    fn tick(&mut self, groups: &Groups, of_window: &mut Stillness, of_lane: &mut Stillness) {
+    fn tick(&mut self, servers: &ServerSet, of_window: &mut Stillness, of_lane: &mut Stillness) {
         let turn = self.last_turn;
         if of_window.tick(turn) >= PATIENCE_TICKS {
             self.admitted.iter_mut().for_each(|it| it.is_stalled = true);
             self.last_turn += 1;
         }
-        if let Some(lane) = self.lanes.get_mut(groups).filter(|it| !it.is_open)
+        if let Some(lane) = self.lanes.get_mut(servers).filter(|it| !it.is_open)
             && of_lane.tick(lane.last_turn) >> lane.probes >= PATIENCE_TICKS
         {
             (lane.is_open, lane.probes) = (true, lane.probes + 1);
@@ -178,28 +178,28 @@ impl State {
             all_bytes += batch.bytes;
         }
 
-        while let Some((Batch { groups, bytes, .. }, _)) = self.waiting.get(index) {
+        while let Some((Batch { servers, bytes, .. }, _)) = self.waiting.get(index) {
             if moving_bytes + bytes > self.max_bytes {
                 return;
             }
-            let fits = all_bytes + bytes <= self.max_bytes && !passed_over.contains(groups);
-            if !fits && self.lanes.get(groups).is_some_and(|it| !it.is_open) {
-                passed_over.insert(groups.clone());
+            let fits = all_bytes + bytes <= self.max_bytes && !passed_over.contains(servers);
+            if !fits && self.lanes.get(servers).is_some_and(|it| !it.is_open) {
+                passed_over.insert(servers.clone());
                 index += 1;
                 continue;
             }
 
             let (batch, sender) = self.waiting.remove(index).expect("it has just been there");
             (moving_bytes, all_bytes) = (moving_bytes + batch.bytes, all_bytes + batch.bytes);
-            self.turn_of(&batch.groups).is_open = false;
+            self.turn_of(&batch.servers).is_open = false;
             self.admitted.push(batch);
             _ = sender.send(());
         }
     }
 
-    fn turn_of(&mut self, groups: &Groups) -> &mut Lane {
+    fn turn_of(&mut self, servers: &ServerSet) -> &mut Lane {
         self.last_turn += 1;
-        let lane = self.lanes.entry(groups.clone()).or_default();
+        let lane = self.lanes.entry(servers.clone()).or_default();
         lane.last_turn = self.last_turn;
         lane
     }

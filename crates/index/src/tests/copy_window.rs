@@ -6,13 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use stonework_map::GroupId;
+use stonework_map::ServerId;
 use stonework_task::{Context, Task};
 
 use super::cleaning::{aged, is_compact};
 use super::rig::{Rig, Setup};
 use crate::Cleaning;
-use crate::copy::window::{CopyWindow, Groups};
+use crate::copy::window::{CopyWindow, ServerSet};
 
 const BATCH_BYTES: usize = 4 << 20;
 const WINDOW_BYTES: usize = 4 * BATCH_BYTES;
@@ -37,12 +37,15 @@ impl Batches {
         }
     }
 
-    /// A batch on this group, which takes so long or never ends.
-    fn start(&self, group: u32, duration: Option<Duration>) -> Task<()> {
+    /// A batch on this server, which takes so long or never ends.
+    fn start(&self, server: u32, duration: Option<Duration>) -> Task<()> {
         let (context, window) = (self.context.clone(), self.window.clone());
-        let (groups, bytes) = (Groups::new([GroupId(group)].into()), self.bytes.clone());
+        let (servers, bytes) = (
+            ServerSet::new([ServerId(server)].into()),
+            self.bytes.clone(),
+        );
         self.rig.spawn(async move {
-            let _room = window.take(&context, &groups, BATCH_BYTES, || true).await;
+            let _room = window.take(&context, &servers, BATCH_BYTES, || true).await;
             bytes.update(|(now, peak)| (now + BATCH_BYTES, peak.max(now + BATCH_BYTES)));
             match duration {
                 Some(duration) => context.sleep(duration).await,
@@ -52,10 +55,10 @@ impl Batches {
         })
     }
 
-    /// How long so many batches of 10 ms take on this group.
-    fn time_of(&self, count: usize, group: u32) -> Duration {
+    /// How long so many batches of 10 ms take on this server.
+    fn time_of(&self, count: usize, server: u32) -> Duration {
         let began = self.rig.now();
-        let batches = (0..count).map(|_| self.start(group, Some(SECOND / 100)));
+        let batches = (0..count).map(|_| self.start(server, Some(SECOND / 100)));
         self.rig.run(join_all(batches));
         self.rig.now() - began
     }
@@ -100,8 +103,8 @@ fn a_batch_that_is_no_longer_wanted_leaves_the_queue() {
     let dead: Vec<_> = (0..4).map(|_| batches.start(0, None)).collect();
     let (context, window) = (batches.context.clone(), batches.window.clone());
     let has_room = batches.rig.run(async move {
-        let (groups, end) = (Groups::default(), context.now() + SECOND / 2);
-        let room = window.take(&context, &groups, 1, || context.now() < end);
+        let (servers, end) = (ServerSet::default(), context.now() + SECOND / 2);
+        let room = window.take(&context, &servers, 1, || context.now() < end);
         room.await.is_some()
     });
     assert!(!has_room);
@@ -114,8 +117,8 @@ fn a_cleaner_copies_nothing_without_room_and_gets_past_copies_that_never_end() {
     let mut rig = aged(Setup::of(1 << 14));
     let (context, window) = (rig.index.tree().context.clone(), rig.cache.copies());
     let _stalled = rig.run(async move {
-        let groups = Groups::new([GroupId(99)].into());
-        window.take(&context, &groups, 32 << 20, || true).await
+        let servers = ServerSet::new([ServerId(99)].into());
+        window.take(&context, &servers, 32 << 20, || true).await
     });
     let cleaning = Cleaning {
         wanted_parts: u64::MAX,
