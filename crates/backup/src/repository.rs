@@ -102,6 +102,23 @@ impl Repository {
         Ok(move |name: &str| keys.contains(&self.bucket.secret.hide(name)))
     }
 
+    /// Those of these back-ups, each with its volume's name, whose manifests the bucket says that it lacks.
+    pub fn missing<'a>(
+        &self,
+        backups: impl Iterator<Item = (&'a str, BackupId)>,
+    ) -> Result<BTreeSet<BackupId>> {
+        let ask = async |(name, id): (&str, BackupId)| {
+            let object = names::manifest(&self.bucket.secret.hide(name), id);
+            match self.bucket.get_sealed(&object).await {
+                Err(Error::Missing(_)) => Ok(Some(id)),
+                given => given.map(|_| None),
+            }
+        };
+        let answers = stream::iter(backups).map(ask).buffered(REQUESTS_IN_FLIGHT);
+        let answers: Vec<_> = self.runtime.block_on(answers.try_collect())?;
+        Ok(answers.into_iter().flatten().collect())
+    }
+
     async fn keys_in(&self, directories: &[&str]) -> Result<BTreeSet<String>> {
         let mut keys = BTreeSet::new();
         for directory in directories {
@@ -219,9 +236,10 @@ impl Repository {
     /// Begins the next back-up of a series.
     ///
     /// The bucket may hide the newest back-up, whose pieces would then pass for a killed rival's. So a caller that
-    /// cannot rule that out gives the number that it last knew to be `taken`, and the back-up is then full.
+    /// cannot rule that out gives the number that it last knew to be `taken`, and the back-up is then full. That
+    /// holds in an empty series too, or the next attempt would step over this one, and never condemn its pieces.
     pub fn begin(&self, series: Series, volume: VolumeKey, taken: Option<u64>) -> Result<Upload> {
-        let taken = taken.filter(|it| *it < BackupId::MAX_NUMBER && !series.attempts.is_empty());
+        let taken = taken.filter(|it| *it < BackupId::MAX_NUMBER);
         let number = series.next_number().max(taken.map_or(0, |it| it + 1));
         let id = BackupId::new(number, volume, rand::random());
         if id.number > BackupId::MAX_NUMBER {

@@ -121,6 +121,32 @@ fn the_next_success_removes_what_a_killed_back_up_or_pruning_has_left() {
     assert_eq!(site.objects().len(), 1 + 3);
 }
 
+/// Kills the first back-up of a series and makes another, with the numbers that the manager has heard of elsewhere.
+fn check_killed_first_is_removed(taken: [u64; 2]) {
+    let site = Site::new();
+    let begin = |taken| (site.repository).begin(site.series(), disk(0).volume(), Some(taken));
+    let mut killed = begin(taken[0]).unwrap();
+    killed.put(b"killed").unwrap();
+    killed.drain().unwrap();
+
+    let next = begin(taken[1]).unwrap();
+    site.repository.finish(next, disk(300), true).unwrap();
+    site.prune(keep_last(1));
+    assert!(site.series().attempts.len() == 1, "its pieces stay");
+}
+
+#[test]
+fn a_killed_first_back_up_under_a_new_name_is_removed() {
+    check_killed_first_is_removed([2, 2]);
+}
+
+/// Expected to fail: see journal 4284.
+#[test]
+#[should_panic(expected = "its pieces stay")]
+fn a_killed_back_up_is_removed_though_another_bucket_has_got_one_since() {
+    check_killed_first_is_removed([2, 3]);
+}
+
 #[test]
 fn a_hidden_back_up_that_the_manager_knows_is_not_taken_for_a_killed_one() {
     let site = Site::new();

@@ -4,7 +4,7 @@ use stonework_map::VolumeId;
 
 use super::{Error, ManagerClient, all_pages, reply};
 use crate::message::{BadMessage, Reply};
-use crate::{BackupNews, BackupRequest, BackupView};
+use crate::{BackupNews, BackupRequest, BackupView, RefusalKind};
 
 /// For admins: back-ups.
 impl ManagerClient {
@@ -25,6 +25,17 @@ impl ManagerClient {
         let views: Result<Vec<_>, Error> =
             reply!(self.admin(BackupRequest::Show { volume }.into()), Backups);
         views?.pop().ok_or(Error::Message(BadMessage::Malformed))
+    }
+
+    /// The same for a volume in the trash, if it is there. A manager of release 0.3.0 does not tell.
+    pub fn show_trashed_backups(&mut self, id: VolumeId) -> Result<Option<BackupView>, Error> {
+        let Some(trashed) = self.show_trashed(id)? else {
+            return Ok(None);
+        };
+        match self.show_backups(&format!("{}={id}", trashed.name)) {
+            Err(error) if error.refusal() == Some(RefusalKind::NotFound) => Ok(None),
+            shown => shown.map(Some),
+        }
     }
 
     /// It does nothing if the volume has been deleted.

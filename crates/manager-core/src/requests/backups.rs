@@ -12,7 +12,8 @@ const MAX_PAGE_ROWS: usize = 512;
 pub(crate) fn apply(registry: &mut Registry, request: BackupRequest, now_seconds: u64) -> Response {
     match request {
         BackupRequest::Show { volume } => {
-            let id = registry.find_volume(&volume)?;
+            let id =
+                trashed(registry, &volume).map_or_else(|| registry.find_volume(&volume), Ok)?;
             return Ok(Reply::Backups(vec![view(registry, id, now_seconds)]));
         }
         BackupRequest::List {
@@ -32,6 +33,13 @@ pub(crate) fn apply(registry: &mut Registry, request: BackupRequest, now_seconds
         BackupRequest::Note { volume, news } => registry.note_backup(volume, news, now_seconds),
     }
     Ok(Reply::Done)
+}
+
+/// The volume in the trash that `NAME=ID` means.
+fn trashed(registry: &Registry, text: &str) -> Option<VolumeId> {
+    let (name, id) = text.split_once('=')?;
+    let id = VolumeId(id.parse().ok()?);
+    (registry.trash().contains(&id) && registry.volumes[&id].name == name).then_some(id)
 }
 
 fn view(registry: &Registry, id: VolumeId, now_seconds: u64) -> BackupView {

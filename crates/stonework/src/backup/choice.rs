@@ -99,35 +99,28 @@ impl Subject {
         }
         Ok(newest.first().copied())
     }
+}
 
-    /// The bucket may have lost all trace of the newest back-up, of which the manager has heard.
-    pub fn check_is_newest(
-        &self,
-        backup: &Manifest,
-        notes: &BackupView,
-        cluster: [u8; 32],
-    ) -> Result<()> {
-        let Disk {
-            name,
-            taken_at_seconds,
-            ..
-        } = &backup.disk;
-        if let Some(last) = notes.last
-            && self.number.is_none()
-            && backup.disk.volume() == (cluster, notes.id.0)
-            && last.number > backup.id.number
-            && last.taken_at_seconds >= *taken_at_seconds
-        {
-            bail!(
-                "the manager has heard of back-up {} of {name}, which the bucket does not show\n\
-                 hint: check the bucket, or take the one of {} with --number {}",
-                last.number,
-                time(*taken_at_seconds),
-                backup.id.number
-            );
-        }
-        Ok(())
+/// The bucket may have lost all trace of the newest back-up, of which the manager has heard.
+pub fn check_is_newest(backup: &Manifest, notes: &BackupView) -> Result<()> {
+    let Disk {
+        name,
+        taken_at_seconds,
+        ..
+    } = &backup.disk;
+    if let Some(last) = notes.last
+        && last.number > backup.id.number
+        && last.taken_at_seconds >= *taken_at_seconds
+    {
+        bail!(
+            "the manager has heard of back-up {} of {name}, which the bucket does not show\n\
+             hint: check the bucket, or take the one of {} with --number {}",
+            last.number,
+            time(*taken_at_seconds),
+            backup.id.number
+        );
     }
+    Ok(())
 }
 
 fn newest_by_volume<'a>(backups: impl Iterator<Item = &'a Manifest>) -> Vec<&'a Manifest> {

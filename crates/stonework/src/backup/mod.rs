@@ -14,9 +14,9 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_backup::{Error, Repository, Secret};
-use stonework_control::{Size, create_file};
-use stonework_map::Code;
+use stonework_backup::{Error, Manifest, Repository, Secret};
+use stonework_control::{BackupView, ManagerClient, NodeConfig, Size, create_file};
+use stonework_map::{Code, VolumeId};
 
 use self::choice::{Choice, Subject};
 use self::listing::Listed;
@@ -222,13 +222,11 @@ fn restore(
     let notes = manager.list_backups(false)?;
     let series = repository.series(&subject.name)?;
     let backup = subject.find(&series)?;
-    for notes in notes.iter().filter(|it| it.volume == subject.name) {
-        // A later back-up to this bucket would have deleted this one's snapshot, so the notes are of another.
-        let snapshots = manager.list_snapshots(&notes.volume)?;
-        let is_kept = |it| identity(&config.manager.key, it) == backup.disk.snapshot;
-        if !snapshots.iter().any(is_kept) {
-            subject.check_is_newest(backup, notes, config.manager.key.0)?;
-        }
+    if subject.number.is_none()
+        && backup.disk.cluster == config.manager.key.0
+        && let Some(notes) = notes_of(backup, notes, (&mut manager, &config), repository)?
+    {
+        choice::check_is_newest(backup, &notes)?;
     }
     let name = new_name.unwrap_or(subject.name);
     let import = restore::import_of(repository, (&series, backup), name.clone(), code)?;
@@ -242,6 +240,35 @@ fn restore(
             it.time()
         )
     })
+}
+
+/// The manager's notes of the back-up's volume, whatever its name is now, unless they are of another series.
+fn notes_of(
+    backup: &Manifest,
+    live: Vec<BackupView>,
+    (manager, config): (&mut ManagerClient, &NodeConfig),
+    repository: &Repository,
+) -> Result<Option<BackupView>> {
+    let id = VolumeId(backup.disk.id);
+    let notes = match live.into_iter().find(|it| it.id == id) {
+        Some(notes) => {
+            // A later back-up to this bucket would have deleted this one's snapshot, so the notes are of another.
+            let snapshots = manager.list_snapshots(&notes.volume)?;
+            let is_kept = |it| identity(&config.manager.key, it) == backup.disk.snapshot;
+            (!snapshots.iter().any(is_kept)).then_some(notes)
+        }
+        None => manager.show_trashed_backups(id)?,
+    };
+
+    if let Some(notes) = notes.as_ref().filter(|it| it.volume != backup.disk.name) {
+        let is_noted = |it: &Manifest| {
+            it.disk.volume() == backup.disk.volume() && notes.last == Some(take::last(it))
+        };
+        if repository.series(&notes.volume)?.backups().any(is_noted) {
+            return Ok(None);
+        }
+    }
+    Ok(notes)
 }
 
 fn prune(admin: &Admin, settings: &Settings, volume: Option<String>) -> Result<()> {
@@ -273,7 +300,9 @@ fn delete(
     let meant = meant.map(|it| it.disk.volume());
     let deletion = match (only_former, subject.id) {
         (false, None) => series.everything(),
-        (false, Some(_)) => series.those(|it| Some(it.disk.volume()) == meant)?,
+        // A killed deletion may have left nothing of the volume that counts as a back-up.
+        (false, Some(id)) => series
+            .those(|it| meant.map_or(it.disk.id == id.0, |meant| it.disk.volume() == meant))?,
         (true, _) => series.those(|it| meant.is_some_and(|meant| it.disk.volume() != meant))?,
     };
 

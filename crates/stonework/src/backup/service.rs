@@ -10,7 +10,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use stonework_backup::Repository;
+use stonework_backup::{BackupId, Repository};
 use stonework_control::{BackupNews, ManagerClient, NodeConfig, Role, VolumeView};
 use stonework_map::VolumeId;
 
@@ -47,6 +47,8 @@ struct Tried {
     ended: Instant,
     /// How old its newest back-up was when the attempt began, unless that has failed.
     age_seconds: Option<u64>,
+    /// That back-up, if a namesake's would keep the name in the bucket without it.
+    watched: Option<BackupId>,
 }
 
 struct Job<'scope> {
@@ -169,12 +171,18 @@ impl Service<'_> {
         let has_backups = (!due.is_empty())
             .then(|| self.repository.names().ok())
             .flatten();
+        let watched_of = |it: &Due| tried.get(&it.id)?.watched;
+        let watched = (due.iter()).filter_map(|it| Some((&*it.name, watched_of(it)?)));
+        let missing = (has_backups.as_ref())
+            .and_then(|_| self.repository.missing(watched).ok())
+            .unwrap_or_default();
         let age_of = |it: &Tried| Some(it.age_seconds? + it.began.elapsed().as_secs());
         due.retain(|it| {
             let age = tried.get(&it.id).and_then(age_of);
             age.is_none_or(|age| Some(age) >= it.every_seconds)
                 || it.noted_seconds == 0
                 || has_backups.as_ref().is_some_and(|has| !has(&it.name))
+                || watched_of(it).is_some_and(|id| missing.contains(&id))
         });
         due.sort_by_key(|it| (tried.get(&it.id).map(|it| it.began), it.noted_seconds));
         Ok(due)
@@ -208,15 +216,15 @@ impl Service<'_> {
                 interrupted: self.is_stopping,
                 meant: Some(volume.clone()),
             };
-            match every_seconds {
-                Some(every_seconds) => backup.run_if_due(every_seconds, &mut monitor),
-                None => backup.run(&mut monitor).map(Outcome::Made),
-            }
+            backup.run_if_due(every_seconds, &mut monitor)
         };
 
-        let age_seconds = match run() {
-            Ok(Outcome::NotDue { age_seconds }) => Some(age_seconds),
-            Ok(Outcome::Made(it)) => {
+        let outcome = run();
+        let shared = outcome.as_ref().ok().filter(|it| it.has_namesakes);
+        let watched = shared.map(|it| it.newest.id);
+        let age_seconds = match outcome {
+            Ok(it) if it.age_seconds.is_some() => it.age_seconds,
+            Ok(Outcome { newest: it, .. }) => {
                 tracing::info!(
                     volume = name,
                     number = it.id.number,
@@ -240,6 +248,7 @@ impl Service<'_> {
             began,
             ended: Instant::now(),
             age_seconds,
+            watched,
         }
     }
 }

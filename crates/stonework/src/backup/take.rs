@@ -35,12 +35,13 @@ pub struct Backup<'a> {
     pub is_noted: bool,
 }
 
-pub enum Outcome {
-    Made(Manifest),
-    /// The bucket has one that is only so old.
-    NotDue {
-        age_seconds: u64,
-    },
+pub struct Outcome {
+    /// The volume's newest back-up.
+    pub newest: Manifest,
+    /// How old that is, if none was due.
+    pub age_seconds: Option<u64>,
+    /// Whether other volumes have back-ups under its name.
+    pub has_namesakes: bool,
 }
 
 impl Backup<'_> {
@@ -48,11 +49,22 @@ impl Backup<'_> {
         self.noting_failure(|admin, series| self.store_and_prune(admin, series, monitor))
     }
 
-    pub fn run_if_due(&self, every_seconds: u64, monitor: &mut CopyMonitor) -> Result<Outcome> {
+    /// Without `every_seconds` one is always due.
+    pub fn run_if_due(
+        &self,
+        every_seconds: Option<u64>,
+        monitor: &mut CopyMonitor,
+    ) -> Result<Outcome> {
         self.noting_failure(|admin, series| {
+            let has_namesakes = (series.backups()).any(|it| it.disk.volume() != self.volume_key());
+            let outcome = |newest, age_seconds| Outcome {
+                newest,
+                age_seconds,
+                has_namesakes,
+            };
             let newest = series.newest_with_age(self.volume_key(), now_seconds());
-            let Some((newest, age_seconds)) = newest.filter(|it| it.1 < every_seconds) else {
-                return Ok(Outcome::Made(self.store_and_prune(admin, series, monitor)?));
+            let Some((newest, age_seconds)) = newest.filter(|it| Some(it.1) < every_seconds) else {
+                return Ok(outcome(self.store_and_prune(admin, series, monitor)?, None));
             };
 
             // The notes have been lost, or the run that has made this one has not ended well.
@@ -61,7 +73,7 @@ impl Backup<'_> {
                 self.prune()?;
                 admin.note_backup(self.volume.id, BackupNews::Done(PinId(0), last(newest)))?;
             }
-            Ok(Outcome::NotDue { age_seconds })
+            Ok(outcome(newest.clone(), Some(age_seconds)))
         })
     }
 
@@ -151,6 +163,8 @@ impl Backup<'_> {
         monitor: &mut CopyMonitor,
     ) -> Result<Manifest> {
         let name = snapshot.full_name().to_string();
+        // After an outage many snapshots are ready at once, and each open volume takes memory.
+        self.turn.await_place();
         let mut attachment = EphemeralAttachment::begin(self.config, "backup-")?;
         attachment.attach(&name, Access::ReadOnly, false, monitor)?;
         let volume = attachment.open(&name, monitor)?;
@@ -235,7 +249,7 @@ fn prefix(tag: String) -> String {
     format!("{BACKUP_SNAPSHOT_PREFIX}{tag:.8}")
 }
 
-fn last(backup: &Manifest) -> LastBackup {
+pub fn last(backup: &Manifest) -> LastBackup {
     LastBackup {
         number: backup.id.number,
         taken_at_seconds: backup.disk.taken_at_seconds,

@@ -4,7 +4,7 @@
 //! of a volume whose servers are down waits for minutes, and a few of those would stop all others.
 //!
 //! **Rule.** A back-up that has waited for the cluster a while has no piece left to send. It gives up its place,
-//! and asks for one again when it next needs the bucket.
+//! and asks for one again before it opens its volume, and when it next needs the bucket.
 
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -49,6 +49,11 @@ impl Turn {
         let since = Instant::now();
         *self.state() = State::AtCluster { since };
         outcome
+    }
+
+    /// Waits for a place, which it may lose again.
+    pub fn await_place(&self) {
+        self.at_bucket(|| ());
     }
 
     /// Takes the place from a back-up that waits for the cluster. Returns whether it has one.

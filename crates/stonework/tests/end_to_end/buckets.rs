@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use stonework_dev::Signal;
 
 use crate::api;
 use crate::harness::{Background, Disk, MIB, Region, Run, S3, TestCluster, eventually, stonework};
@@ -261,6 +263,18 @@ fn a_bucket_of_release_0_3_restores_and_a_bare_name_picks_no_namesake() {
     assert_eq!(backups.alone("verify old --json").json()["number"], 4);
     objects.into_iter().for_each(|it| _ = lose(it));
     (backups.at(&cluster, "restore old --as older")).fails_with("has heard of back-up 4");
+
+    for words in ["volume rename old broken", "volume delete broken --force"] {
+        cluster.command(words).succeeds();
+        (backups.at(&cluster, "restore old")).fails_with("has heard of back-up 4");
+    }
+
+    // The back-ups under its new name are not missing under the old one.
+    cluster.command("trash restore broken").succeeds();
+    for _ in 0..4 {
+        backups.at(&cluster, "create broken").succeeds();
+    }
+    backups.at(&cluster, "restore old").succeeds();
 }
 
 #[test]
@@ -336,4 +350,83 @@ fn a_back_up_that_waits_for_its_volume_holds_up_no_other() {
         .command("volume limit vol0 --read-bandwidth off")
         .succeeds();
     eventually("the first goes on", || !backups.list("vol0").is_empty());
+}
+
+#[test]
+fn a_volume_whose_back_ups_are_deleted_beside_a_namesakes_gets_a_new_one() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let schedule =
+        "schedule = [{ volumes = 'vol0', every = '2s' }, { volumes = '*', every = '1d' }]";
+    let backups = Backups::init(&cluster, schedule);
+    cluster.command("volume create db --size 4M").succeeds();
+    backups.at(&cluster, "create db").succeeds();
+    cluster.command("volume rename db former").succeeds();
+    let id = cluster.command("volume create db --size 4M --json").json()["id"].clone();
+    backups.at(&cluster, "create db").succeeds();
+
+    let _service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    eventually("it has looked", || backups.list("vol0").len() >= 2);
+    backups.alone(&format!("delete db={id}")).succeeds();
+    eventually("db has a new one", || {
+        backups.list("db") == [(1, true), (3, true)]
+    });
+}
+
+#[test]
+fn a_killed_deletion_of_one_volumes_back_ups_can_be_repeated() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let backups = Backups::init(&cluster, "");
+    let id = backups.at(&cluster, "create vol0 --json").json()["volume_id"].clone();
+
+    // The deletion has marked the back-up, and has removed its manifest.
+    let confirmation = backups.s3.objects("/confirmed").pop().unwrap();
+    let mark = confirmation.replace("/confirmed", "/deleting");
+    let mut put = backups.s3.curl("PUT", &format!("/{mark}"));
+    put.args(["--data", "mark"]).succeeds();
+    let manifest = backups.s3.objects("manifests/").pop().unwrap();
+    backups
+        .s3
+        .curl("DELETE", &format!("/{manifest}"))
+        .succeeds();
+    assert_eq!(backups.list("vol0"), []);
+
+    backups.alone(&format!("delete vol0={id}")).succeeds();
+    assert_eq!(backups.s3.objects("pieces/"), [""; 0]);
+}
+
+#[test]
+fn back_ups_that_have_waited_for_an_outage_open_their_volumes_in_turn() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let schedule = "parallel = 1\nschedule = [{ volumes = '*', every = '2s' }]";
+    let backups = Backups::init(&cluster, schedule);
+    let volumes = ["vol0", "a", "b", "c"];
+    for name in &volumes[1..] {
+        (cluster.command(&format!("volume create {name} --size 4M"))).succeeds();
+    }
+    let signal_servers = |signal| {
+        (0..3).for_each(|it| cluster.signal(&format!("server-{it}"), signal).unwrap());
+    };
+    let await_snapshots = |is_wanted: fn(&Value) -> bool| {
+        for name in volumes {
+            let listed = || cluster.command(&format!("snap ls {name} --json")).json();
+            eventually("it has its snapshot", || is_wanted(&listed()[0]["state"]));
+        }
+    };
+
+    signal_servers(Signal::STOP);
+    let _service = Background(backups.at(&cluster, "serve").spawn().unwrap());
+    await_snapshots(|it| !it.is_null());
+    // Without the bucket, none can end and make room.
+    cluster.signal("s3", Signal::STOP).unwrap();
+    signal_servers(Signal::CONT);
+    await_snapshots(|it| it == "ready");
+    // The pause can only make this stricter.
+    std::thread::sleep(Duration::from_secs(2));
+    let nodes = cluster.command("node list").succeeds();
+    cluster.signal("s3", Signal::CONT).unwrap();
+
+    assert!(nodes.matches("backup-").count() < volumes.len(), "{nodes}");
+    eventually("each has a back-up", || {
+        volumes.iter().all(|it| !backups.list(it).is_empty())
+    });
 }
