@@ -44,6 +44,8 @@ pub struct State {
     pub fails_all_reads: bool,
     /// The share of reads that fail at random.
     pub flakiness: f64,
+    /// So many of the next reads fail.
+    pub failing_reads: u64,
     pub fails_writes: bool,
     pub fails_writes_of_slots: bool,
     /// The size that the file system reports.
@@ -106,6 +108,7 @@ impl FakeDisk {
             capacity_bytes: 1 << 30,
             fails_all_reads: false,
             flakiness: 0.0,
+            failing_reads: 0,
             fails_writes: false,
             fails_writes_of_slots: false,
             total_bytes: 64 << 20,
@@ -265,7 +268,11 @@ impl File for FakeFile {
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.state.lock().unwrap();
         let flakiness = state.flakiness;
-        let fails = state.fails_all_reads || flakiness > 0.0 && state.random.random_bool(flakiness);
+        let is_in_outage = state.failing_reads > 0;
+        state.failing_reads -= u64::from(is_in_outage);
+        let fails = state.fails_all_reads
+            || is_in_outage
+            || flakiness > 0.0 && state.random.random_bool(flakiness);
         let inode = state.file(&self.name);
         let bytes = inode.length.saturating_sub(offset).min(buffer.len() as u64);
         let numbers = pages_of(offset, bytes);

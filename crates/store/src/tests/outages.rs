@@ -159,3 +159,19 @@ fn a_start_whose_reads_fail_at_random_is_refused_or_has_everything() {
         assert_nothing_is_lost(&disk);
     }
 }
+
+#[test]
+fn an_outage_that_ends_at_any_read_of_a_start_is_never_taken_for_damage() {
+    use crate::io::{Buffer, Durability, Files, PAGE_BYTES, read_at_start};
+    let disk = rig_with_rows_and_parts().disk.clone();
+    let file = disk.open("slots-0", Durability::OnSync).unwrap();
+    let mut whole = Buffer::zeroed(4 * PAGE_BYTES);
+    assert!(!read_at_start(&*file, &mut whole, 0).unwrap());
+    for failing_reads in 1..20 {
+        disk.state().failing_reads = failing_reads;
+        let mut pages = Buffer::zeroed(4 * PAGE_BYTES);
+        if let Ok(is_damaged) = read_at_start(&*file, &mut pages, 0) {
+            assert!(!is_damaged && pages[..] == whole[..], "{failing_reads}");
+        }
+    }
+}
