@@ -282,3 +282,29 @@ fn a_late_attach_or_detach_undoes_none_that_was_decided_on_after_it() {
     assert_eq!(change(false, 25), (409, true));
     assert_eq!(change(false, 40), (204, false));
 }
+
+/// The order of the decisions is only in the leader's memory.
+#[test]
+#[should_panic(expected = "a late detach has ended a later attachment")]
+fn a_late_detach_undoes_no_later_attach_after_a_restart_of_the_manager() {
+    let cluster = TestCluster::up(FLAGS);
+    let mut api = cluster.api_as("platform --admin");
+    let path = "/volumes/vol0/attachments/gateway-0";
+    api.decided_at_ms = Some(30);
+    (api.send(&format!("PUT {path}"), json!({ "mode": "exclusive" }))).is(200);
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+    cluster.wait_ok();
+
+    let mut api = api.keyed("late");
+    api.decided_at_ms = Some(25);
+    let (delete, get) = (format!("DELETE {path}"), format!("GET {path}"));
+    eventually("the manager has judged the detach", || {
+        let answer = api.try_at(&api.urls[0], &delete, &serde_json::Value::Null);
+        answer.is_ok_and(|it| it.0 < 500)
+    });
+    assert!(
+        api.ask(&get).0 == 200,
+        "a late detach has ended a later attachment"
+    );
+}

@@ -623,3 +623,26 @@ fn a_copy_under_nohup_outlasts_a_logout() {
         r#"echo $BASHPID >pid; exec nohup "$0" volume import v - --create --size 4M --raw"#;
     shell(&cluster, &format!("({feed}) | ({import})")).succeeds();
 }
+
+/// The second import's mark keeps the half image, beside the old data and the new.
+#[test]
+#[should_panic(expected = "disks are full")]
+fn an_overwrite_that_is_repeated_after_a_kill_needs_room_for_only_two_images() {
+    let shape = Shape {
+        servers: Some(6),
+        size: "1M".parse().ok(),
+        ..Shape::default()
+    };
+    let cluster = TestCluster::with_servers_configured(shape, "store.capacity_bytes = 67108864");
+    let image = random(88 * MIB);
+    fs::write(cluster.path("in"), &image).unwrap();
+    shell(&cluster, "volume import v in --create --raw").succeeds();
+    let words = "volume import v - --raw --overwrite";
+    let mut killed = half_import_into(&cluster, words, &image[..87 * MIB as usize]);
+    eventually("most of it is stored", || {
+        let servers = cluster.admin().unwrap().list_servers().unwrap();
+        servers.iter().all(|it| it.used_bytes > 40 * MIB)
+    });
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    shell(&cluster, "volume import v in --raw --overwrite --force").succeeds();
+}

@@ -37,6 +37,7 @@ def play():
             os.rename(c.disk(name) + ".true", c.disk(name))
         c.start(*nodes)
         c.wait(lambda: "kept out" in c.sh("status", check=False))
+        c.run("manager", "resume", "--manager-key", f"{c.d}/manager.key")
         c.wait(lambda: not c.run("server", "accept-disk", *SWAPPED).returncode)
         try:
             uri = c.sh("volume", "attach", "v", "--wait", 20)
