@@ -17,6 +17,8 @@ pub(crate) struct Peer {
     stream: Weak<Stream>,
     /// A TCP client's hang-up waits behind its unread data. On this host, its own socket shows it at once.
     is_local_tcp: bool,
+    /// On another host or behind a proxy, a close and a half-close look the same.
+    is_remote: bool,
 }
 
 impl Peer {
@@ -50,6 +52,7 @@ impl Peer {
         let peer = Self {
             stream,
             is_local_tcp,
+            is_remote: client.is_remote(),
         };
         (peer, client)
     }
@@ -66,6 +69,14 @@ impl Peer {
     /// Whether the client has closed at least its sending side.
     pub fn has_hung_up(&self) -> bool {
         !self.is_open(PollFlags::RDHUP, |it| it.sends)
+    }
+
+    /// Whether the client may have died. One that is known to wait for its replies has not.
+    pub fn may_have_gone(&self) -> bool {
+        match self.is_remote {
+            true => self.has_hung_up(),
+            false => !self.listens(),
+        }
     }
 
     fn is_open(&self, closed: PollFlags, is_open: fn(FarEnd) -> bool) -> bool {

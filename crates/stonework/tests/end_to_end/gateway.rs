@@ -1,7 +1,7 @@
 //! The gateway's locks and limits.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::sync::Barrier;
 use std::time::Duration;
 
@@ -567,4 +567,28 @@ fn a_sharer_that_is_writing_keeps_its_connection_through_a_restart_or_is_shut_ou
     eventually("the guest is shut out", || {
         (cluster.command("volume show vol0").succeeds()).contains("shut out")
     });
+}
+
+#[test]
+fn a_standbys_write_is_done_though_a_goodbye_and_a_half_close_follow_it() {
+    let cluster = TestCluster::up("--servers 6 --gateways 2");
+    (cluster.command("volume attach vol0 --node gateway-1 --force")).succeeds();
+    (cluster.command("volume attach vol0 --node gateway-0 --standby")).succeeds();
+    let guests = [(); 2].map(|()| raw(&cluster, VOLUME));
+
+    // The first write takes the volume over, and the second comes after that.
+    for (byte, mut guest) in (1..).zip(guests) {
+        let (write, goodbye) = (
+            request(wire::CMD_WRITE, 0, 4096),
+            request(wire::CMD_DISC, 0, 0),
+        );
+        cluster.signal("gateway-0", Signal::STOP).unwrap();
+        guest
+            .write_all(&[write, vec![byte; 4096], goodbye].concat())
+            .unwrap();
+        guest.shutdown(Shutdown::Write).unwrap();
+        cluster.signal("gateway-0", Signal::CONT).unwrap();
+        assert_eq!(reply(&mut guest), 0);
+        assert_eq!(cluster.disk().read(0, 4096).unwrap(), [byte; 4096]);
+    }
 }
