@@ -126,8 +126,11 @@ impl Session {
         if !permit.assign(export.attachment.id(), export.worker) {
             nbd.use_small_buffers();
         }
+        // A hang-up for a resize must not come before the next piece of a write.
+        let has_old_size = state.size_bytes < export.attachment.size_bytes();
         Ok(Self {
             nbd,
+            written_at: has_old_size.then(Instant::now),
             size_bytes: state.size_bytes,
             guard: Some(DisconnectGuard::resume(
                 &export.claims,

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::Registry;
 use stonework_client::Request;
@@ -44,6 +44,21 @@ impl Session {
             was_writing,
             input: Vec::new(),
         });
+    }
+
+    /// Whether a hang-up could fall between two pieces of a local sharer's write. Its pause begins only once it has
+    /// read its replies. A remote sharer that has written is shut out by any hang-up.
+    pub(super) fn may_be_amid_write(&mut self, now: Instant) -> bool {
+        let is_local = |it: &Doubts, slot| !it.client(slot).is_remote();
+        let Some(sharer) = self.sharer.as_ref().filter(|it| it.ask(is_local)) else {
+            return false;
+        };
+        if self.has_writes() || self.nbd.arriving_bytes() > 0 || sharer.ask(Doubts::awaits_receipt)
+        {
+            self.written_at = Some(now);
+        }
+        self.written_at
+            .is_some_and(|it| now < it + MAX_PAUSE_AMID_WRITE)
     }
 
     /// Leaves a whole write that has changed nothing to the next gateway, if the session is to be parked.

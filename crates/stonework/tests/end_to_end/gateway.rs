@@ -592,3 +592,24 @@ fn a_standbys_write_is_done_though_a_goodbye_and_a_half_close_follow_it() {
         assert_eq!(cluster.disk().read(0, 4096).unwrap(), [byte; 4096]);
     }
 }
+
+#[test]
+fn a_resize_hangs_up_on_a_sharer_only_once_it_has_paused_its_writes() {
+    let cluster = TestCluster::up("--servers 6");
+    (cluster.command("volume attach vol0 --mode shared --force")).succeeds();
+    let mut guest = raw(&cluster, VOLUME);
+    let write = |byte| [request(wire::CMD_WRITE, 0, 4096), vec![byte; 4096]].concat();
+
+    // The first piece's reply stays unread, so the guest is amid its write however long this takes.
+    guest.write_all(&write(1)).unwrap();
+    guest.peek(&mut [0]).unwrap();
+    (cluster.command("volume resize vol0 --size +1M --reconnect")).succeeds();
+    guest.write_all(&write(2)).unwrap();
+    assert_eq!([reply(&mut guest), reply(&mut guest)], [0; 2]);
+
+    eventually("the guest is hung up on", || {
+        let flush = guest.write_all(&request(wire::CMD_FLUSH, 0, 0));
+        flush.and_then(|()| guest.read_exact(&mut [0; 16])).is_err()
+    });
+    cluster.disk().write(0, &[3; 4096]).unwrap();
+}
