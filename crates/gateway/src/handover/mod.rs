@@ -163,7 +163,10 @@ impl Handover {
 
     /// The listener has stopped. Passes the last clients on, if a successor has taken over.
     pub fn finish(&mut self) -> Result<(), Error> {
+        // Parked connections are taken up under this lock, and must reach their worker before it winds down.
+        let served = self.parts.served.lock();
         self.parts.is_stopping.store(true, Ordering::SeqCst);
+        drop(served);
         match std::mem::replace(&mut self.role, Role::Alone) {
             Role::Replaced(predecessor) => return predecessor.finish(),
             role => self.role = role,

@@ -17,6 +17,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use stonework_control::{AttachmentId, FORMATS, Formats};
@@ -119,17 +120,23 @@ impl Parts {
         }
     }
 
-    /// Takes up the parked connections of an export that has been opened for them, and is yet to be offered.
-    pub fn unpark(&self, export: &Arc<Export>, connections: Vec<Moving>) {
+    /// Takes up the parked connections of an export that has been opened for them, and is yet to be offered. They
+    /// stay parked until their worker has them, so that a stop finds them in one place or the other.
+    pub fn unpark(&self, export: &Arc<Export>) {
         export.departure.enter(Stage::Arriving);
         export.claims.inherit();
         let (parts, arriving) = (self.clone(), export.clone());
         let thread = super::spawn(move || {
             super::parts::await_claim(&arriving);
+            let mut served = parts.served.lock();
+            if parts.is_stopping.load(Ordering::SeqCst) {
+                return;
+            }
+            let connections = served.parked.remove(&arriving.attachment.id());
             if arriving.attachment.ended().is_none() {
                 arriving.sharers.iter().for_each(|it| it.forget_parked());
             }
-            parts.resume(&arriving, connections, false);
+            parts.resume(&arriving, connections.unwrap_or_default(), false);
         });
         // The gateway's end leaves the notes to the next one.
         thread.expect("a thread can be started");

@@ -156,7 +156,8 @@ impl Predecessor {
                     .filter(|it| it.attachment.ended().is_none())
                     .cloned(),
             );
-            if left.is_empty() {
+            // Parked connections can move only with their volume, once that is open here.
+            if left.is_empty() && served.parked.is_empty() {
                 served.custody = Custody::Other;
                 drop(served);
                 return self.channel.send(&Message::Done, &[]);
@@ -164,12 +165,12 @@ impl Predecessor {
             drop(served);
 
             let is_due = |it: &&Arc<Export>| {
-                self.retries
-                    .get(&it.attachment.id())
-                    .is_none_or(|it| it.due <= Instant::now())
+                let retry = self.retries.get(&it.attachment.id());
+                !it.departure.is_arriving() && retry.is_none_or(|it| it.due <= Instant::now())
             };
             match left.iter().find(is_due) {
                 Some(export) => self.try_to_give(export)?,
+                None if self.channel.has_ended() => return Err(io::ErrorKind::UnexpectedEof.into()),
                 None => std::thread::sleep(SWEEP_INTERVAL),
             }
         }

@@ -54,8 +54,9 @@ impl Successor {
         if !is_hang_up(&error) {
             return Err(error);
         }
-        if std::mem::replace(&mut self.parts.served.lock().custody, Custody::This) != Custody::This
-        {
+        let mut served = self.parts.served.lock();
+        if std::mem::replace(&mut served.custody, Custody::This) != Custody::This {
+            served.parked = super::parking::collect(&served.state_dir.path);
             tracing::warn!("the predecessor has ended before it had handed everything over");
         }
         Ok(())

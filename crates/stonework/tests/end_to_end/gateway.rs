@@ -613,3 +613,29 @@ fn a_resize_hangs_up_on_a_sharer_only_once_it_has_paused_its_writes() {
     });
     cluster.disk().write(0, &[3; 4096]).unwrap();
 }
+
+#[test]
+fn a_sharers_connection_outlives_a_gateway_that_stops_before_it_has_claimed_the_volume() {
+    let cluster = TestCluster::up("--servers 6");
+    (cluster.command("volume attach vol0 --mode shared --force")).succeeds();
+    let mut guest = raw(&cluster, VOLUME);
+    let write = |byte| [request(wire::CMD_WRITE, 0, 4096), vec![byte; 4096]].concat();
+    guest.write_all(&write(1)).unwrap();
+    assert_eq!(reply(&mut guest), 0);
+
+    // No claim ends while half of the servers are down.
+    cluster.stop("gateway-0").unwrap();
+    let half = ["server-0", "server-1", "server-2"];
+    half.iter().for_each(|it| cluster.stop(it).unwrap());
+    let log = || cluster.gateways()[0].log_tail(1000);
+    let openings = || log().matches("serving vol0 (Shared)").count();
+    let earlier = openings();
+    cluster.start(&["gateway-0"]).unwrap();
+    eventually("the gateway has opened the volume", || openings() > earlier);
+    cluster.stop("gateway-0").unwrap();
+
+    guest.write_all(&write(2)).unwrap();
+    cluster.start(&half).unwrap();
+    cluster.start(&["gateway-0"]).unwrap();
+    assert_eq!(reply(&mut guest), 0);
+}
