@@ -11,4 +11,4 @@
 **The cost.** The snapshots of a trashed volume cannot be listed, so notes about another bucket, or about deleted back-ups of another name, now cause a refusal. `--number` gets past it.
 The manager still has one note for each volume. After a purge, or a back-up under the new name, nothing tells of a lost one under the old name. The service makes that back-up within a minute of a renaming. Closing this needs a note for each name, which is a new kind of row, and was not tried.
 
-**The test.** `a_bucket_of_release_0_3_restores_and_a_bare_name_picks_no_namesake`.
+**The test.** `a_bucket_of_release_0_3_restores_and_a_bare_name_picks_no_namesake`. `a_lost_back_up_is_noticed_after_one_under_a_new_name` is expected to fail.

@@ -430,3 +430,22 @@ fn back_ups_that_have_waited_for_an_outage_open_their_volumes_in_turn() {
         volumes.iter().all(|it| !backups.list(it).is_empty())
     });
 }
+
+/// Expected to fail: see journal 4280.
+#[test]
+#[should_panic(expected = "the older one is restored")]
+fn a_lost_back_up_is_noticed_after_one_under_a_new_name() {
+    let cluster = TestCluster::up("--servers 6 --size 4M");
+    let backups = Backups::init(&cluster, "");
+    for _ in 0..2 {
+        backups.at(&cluster, "create vol0").succeeds();
+    }
+    for object in backups.s3.objects("/2-") {
+        backups.s3.curl("DELETE", &format!("/{object}")).succeeds();
+    }
+    cluster.command("volume rename vol0 broken").succeeds();
+    backups.at(&cluster, "create broken").succeeds();
+
+    let restore = backups.at(&cluster, "restore vol0").output().unwrap();
+    assert!(!restore.status.success(), "the older one is restored");
+}
