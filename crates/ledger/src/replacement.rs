@@ -16,7 +16,8 @@ pub fn replace_member(group: &Group, position: Position, joiner: Endpoint) -> Op
 }
 
 /// The same for a member that is gone for good, while the group has a former one. A replacement ends
-/// only with a commit, which needs n − f members, so several dead ones cannot wait for each other.
+/// only with a commit, which needs n − f members, so several dead ones cannot wait for each other. Nor can a
+/// member with a new key, which is then its own `joiner`.
 pub fn abandon_member(group: &Group, position: Position, joiner: Endpoint) -> Option<Group> {
     (group.former.is_some() && group.abandoned.len() < Group::MAX_ABANDONED).then(|| {
         let (mut next, leaver) = reseat(group, position, joiner);

@@ -38,9 +38,9 @@ pub struct Group {
     pub members: Vec<Seat>,
     /// Set until n − f members lack nothing of commits that name this epoch.
     pub former: Option<Former>,
-    /// The members that an admin has given up while there was a former one, and the earlier seat of a
-    /// former one that has been reinstated. Nothing is fetched from these seats, but their receipts count
-    /// for as long as the former member's do.
+    /// The members that an admin has given up while there was a former one, the earlier seat of a
+    /// former one that has been reinstated, and that of a member whose key has changed meanwhile. Nothing is
+    /// fetched from these seats, but their receipts count for as long as the former member's do.
     pub abandoned: Vec<Former>,
 }
 

@@ -449,8 +449,23 @@ impl Plan<'_> {
         let group = self.registry.group(id).clone();
         let endpoint = &group.members[usize::from(position)].endpoint;
         let leaver = endpoint.server;
+        let entry = &self.registry.servers[&leaver];
+        let has_old_key = entry.key != endpoint.key;
         if group.former.is_some() && !self.is_expendable(&group, leaver) {
-            if cause == Cause::Dead && !self.liveness.can_write(&group) {
+            // An old key must not wait, since the replacement may need its server. That stays a member, even if it is
+            // revoked, so it keeps its parts. The receipts of its old seat count as long as the former member's.
+            if has_old_key && group.abandoned.len() < Group::MAX_ABANDONED {
+                stonework_mutant::mutant!(new_key_waits_for_move => return);
+                self.make_move(loads, Cause::OldKey, &group, position, leaver);
+            } else if entry.intent == Intent::Abandon && !entry.is_given_up {
+                let reason = format!(
+                    "its shard waits until group {id} has ended another replacement, since it may \
+                     have the last copy of a write; wait for that, or give its data up with \
+                     `stonework server remove {} --force`",
+                    entry.name
+                );
+                self.memory.blocked.entry(leaver).or_insert(reason);
+            } else if cause == Cause::Dead && !self.liveness.can_write(&group) {
                 let reason = format!(
                     "too few members of group {id} are up to end another replacement; bring them \
                      back, or give up on them with `stonework server remove --force`"
@@ -469,7 +484,6 @@ impl Plan<'_> {
             None
         });
         // An old key must lose its seat even if its server cannot.
-        let has_old_key = self.registry.servers[&leaver].key != endpoint.key;
         if let Some(target) = target.or(has_old_key.then_some(leaver)) {
             self.make_move(loads, cause, &group, position, target);
         }

@@ -97,9 +97,19 @@ pub(crate) fn excess_parts_with(registry: &Registry, server: ServerId, more_part
 
 /// Whether the volumes' data leaves the server next to no room for new blocks.
 pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
-    let needed_parts = needed_parts(registry, server);
-    let is_short = |usable: u64| needed_parts + (usable / 100).max(FULL_MARGIN_PARTS) >= usable;
-    needed_parts > 0 && usable_parts(registry, server).is_some_and(is_short)
+    is_filled_by(registry, server, needed_parts(registry, server))
+}
+
+/// Whether it is full, and stays so when a write asks for the trash's space. None asks an undersized server for that.
+pub(crate) fn refuses_blocks(registry: &Registry, server: ServerId) -> bool {
+    let live_parts = || needed_parts(registry, server).saturating_sub(registry.trash_parts(server));
+    is_full(registry, server)
+        && (is_undersized(registry, server) || is_filled_by(registry, server, live_parts()))
+}
+
+fn is_filled_by(registry: &Registry, server: ServerId, parts: u64) -> bool {
+    let is_short = |usable: u64| parts + (usable / 100).max(FULL_MARGIN_PARTS) >= usable;
+    parts > 0 && usable_parts(registry, server).is_some_and(is_short)
 }
 
 /// Whether the server is full, and its groups write past it. It then helps them to no quorum.

@@ -32,7 +32,7 @@ use stonework_volume::{charge_parts, cleanable_parts, committed_parts, live_part
 use self::disks::{FULL_MARGIN_PARTS, Purpose, is_binding};
 pub(crate) use self::disks::{
     excess_parts, excess_parts_with, is_full, is_nearly_full, is_out_of_room, is_outgrown,
-    room_parts, usable_log_bytes, usable_parts,
+    refuses_blocks, room_parts, usable_log_bytes, usable_parts,
 };
 use self::loans::{FIRST_WRITES_BYTES, Loans, TRIFLE_PARTS, Wish, ahead_parts, max_garbage_parts};
 use self::promises::{Promises, cut, take_back};

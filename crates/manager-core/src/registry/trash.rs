@@ -81,6 +81,13 @@ impl Registry {
         (self.purgeable().chain(self.purges())).any(|id| self.freed_by_purge(id, server).is_some())
     }
 
+    /// How much of it.
+    pub(crate) fn trash_parts(&self, server: ServerId) -> u64 {
+        let ids = self.purgeable().chain(self.purges());
+        let freed = ids.filter_map(|id| self.freed_by_purge(id, server));
+        freed.map(|it| it.parts).sum()
+    }
+
     /// Takes away the volume's name and its attachments at once, and calls its pending snapshots off.
     pub(crate) fn want_trashed(&mut self, id: VolumeId, now_seconds: u64) {
         for pin in Vec::from_iter(self.volumes[&id].demanded_pins()) {

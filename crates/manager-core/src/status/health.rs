@@ -152,7 +152,7 @@ impl<'a> HealthReport<'a> {
         let full = self
             .liveness
             .servers()
-            .filter(|&it| quotas::is_full(self.registry, it));
+            .filter(|&it| quotas::refuses_blocks(self.registry, it));
         let full = BTreeSet::from_iter(full);
         let groups = self.registry.all_groups();
         let healths = Vec::from_iter(
@@ -619,7 +619,9 @@ impl<'a> HealthReport<'a> {
             if let Some(trouble) = self.trouble(id, is_member && too_many_down.is_none()) {
                 if is_member { &mut reasons } else { &mut notes }.push(format!("{name} {trouble}"));
             }
-            if quotas::is_nearly_full(self.registry, id) && !quotas::is_full(self.registry, id) {
+            if quotas::is_nearly_full(self.registry, id)
+                && !quotas::refuses_blocks(self.registry, id)
+            {
                 notes.push(format!(
                     "{name} has a nearly full disk; trim or delete volumes, or add servers"
                 ));
@@ -707,11 +709,17 @@ impl<'a> HealthReport<'a> {
                 down
             });
         }
-        if quotas::is_full(self.registry, server) {
-            return Some(
-                "has a full disk and refuses new blocks; trim or delete volumes, or add servers"
-                    .into(),
-            );
+        if quotas::refuses_blocks(self.registry, server) {
+            let is_for_admin =
+                quotas::is_outgrown(self.registry, server) && self.registry.has_trash_on(server);
+            let advice = match is_for_admin {
+                true => {
+                    "the trash has some of its space, and is not purged on so small a server's word; \
+                     see `stonework trash list`, and run `stonework trash purge`"
+                }
+                false => "trim or delete volumes, or add servers",
+            };
+            return Some(format!("has a full disk and refuses new blocks; {advice}"));
         }
         if !heard.is_admitted() {
             return Some("is starting".into());

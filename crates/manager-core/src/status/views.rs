@@ -197,7 +197,7 @@ impl Views<'_> {
             blocked: self.planner.blocked_reason(id).cloned(),
             used_bytes: heard.usage.used_bytes,
             free_bytes: heard.usage.free_bytes,
-            full: quotas::is_full(self.registry, id),
+            full: quotas::refuses_blocks(self.registry, id),
             pending_versions: log_bytes.div_ceil(BLOCK_BYTES as u64),
             recent_versions: 0,
             rebuilt_bytes: heard.counters.rebuilt_bytes,

@@ -23,7 +23,7 @@ fn throttle(world: &mut World, rate: u64) {
 }
 
 /// Drains the leaver, with one server that could take its shards. That one has the `fault`.
-fn begin_drain(world: &mut World, fault: fn(&mut Server)) {
+pub fn begin_drain(world: &mut World, fault: fn(&mut Server)) {
     world.add_server("rack-0");
     world.kill(JOINER);
     fault(&mut world.servers[JOINER]);
@@ -32,7 +32,7 @@ fn begin_drain(world: &mut World, fault: fn(&mut Server)) {
     world.run_until(|world| !world.status().moves.is_empty());
 }
 
-fn stores_nothing(server: &mut Server) {
+pub fn stores_nothing(server: &mut Server) {
     server.disk.limit(0);
 }
 

@@ -2,7 +2,9 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{Attachment, HeartbeatReport, RefusalKind, Role, SignedRecord};
+use stonework_map::Seat;
 
+use crate::joiners::{begin_drain, stores_nothing};
 use crate::world::*;
 
 fn remove_server(world: &mut World, index: usize) {
@@ -182,9 +184,9 @@ fn a_server_that_is_only_revoked_keeps_the_last_column_of_a_write() {
             .find(|it| it.name == "s1")
             .unwrap()
             .id;
-        let dropped = Vec::from_iter(world.manager.groups().flat_map(|it| it.abandoned.clone()));
+        let is_s1 = |(_, seat): (_, &Seat)| seat.endpoint.server == id;
         assert!(
-            dropped.iter().all(|it| it.seat.endpoint.server != id),
+            (world.manager.groups()).all(|it| it.sources().any(is_s1) || !it.signers().any(is_s1)),
             "a promise is broken: Lost: a member that nobody has given up is dropped with its copy"
         );
 
@@ -196,6 +198,52 @@ fn a_server_that_is_only_revoked_keeps_the_last_column_of_a_write() {
         world.open(B, "v");
         assert_eq!(world.read(B, "v", MIB), Ok(2));
     }
+}
+
+/// A drain of s0 that cannot end while its joiner, s6, stores nothing.
+fn world_in_a_move() -> World {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    begin_drain(&mut world, stores_nothing);
+    world
+}
+
+#[test]
+fn a_new_key_gets_its_seats_while_a_member_is_being_replaced() {
+    for index in [1, 6] {
+        let mut world = world_in_a_move();
+        come_back_with_a_new_key(&mut world, index);
+        world.run(5 * SECOND);
+        let new = world.servers[index].key.public();
+        assert!(
+            (world.manager.groups()).all(|it| it.position_of(&new).is_some()),
+            "a promise is broken: Stuck: a seat keeps its old key"
+        );
+        let joiner = &mut world.servers[6];
+        joiner.disk.limit(joiner.usage.slots);
+        world.wait_ok();
+        world.kill(3);
+        assert_eq!(world.read(A, "v", 0), Ok(1));
+    }
+}
+
+#[test]
+fn a_revoked_key_loses_its_seats_during_a_replacement_and_its_server_only_once_given_up() {
+    let mut world = world_in_a_move();
+    world.add_server("rack-1");
+    let (who, force) = ("s1".into(), true);
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
+    world.run(5 * SECOND);
+    let old = world.servers[1].key.public();
+    assert!((world.manager.groups()).all(|it| it.position_of(&old).is_none()));
+    assert!(world.group_of("v").contains(&1));
+
+    let notes = world.status().notes;
+    let advises = |it: &String| it.contains("`stonework server remove s1 --force`");
+    assert!(notes.iter().any(advises), "{notes:?}");
+    world.admin(crate::membership::remove(1, true)).unwrap();
+    world.run_until(|it| it.manager.groups().all(|it| it.abandoned.len() == 2));
+    assert!(!world.group_of("v").contains(&1));
 }
 
 fn find(world: &mut World, caller: &str, volume: &str) -> Attachment {

@@ -1,7 +1,7 @@
 //! What is no proof that a volume in the trash may be purged, and whose volumes go first.
 
 use stonework_control::message::AdminRequest;
-use stonework_control::{Allowance, RefusalKind, TenancyRequest, TrashRequest};
+use stonework_control::{Allowance, Health, RefusalKind, TenancyRequest, TrashRequest};
 use stonework_map::Petition;
 
 use crate::clones::{clone, open};
@@ -118,6 +118,57 @@ fn a_write_gets_the_trashs_space_on_a_server_that_alone_is_full() {
     world.create_on(B, "new", 160 * MIB);
     world.fill(B, "new", 160, 2).unwrap();
     assert!(trash(&mut world).is_empty());
+}
+
+#[test]
+fn space_that_a_write_would_get_from_the_trash_leaves_the_health_ok() {
+    let mut world = World::with_disks(6, 1900, 1 << 30).with_trash(TRASH_TIME);
+    world.servers[0].usage.slots = 1024;
+    world.restart(0);
+    world.run(5 * SECOND);
+    world.admin(cancel(0)).unwrap();
+    world.create_on(B, "live", 512 * MIB);
+    world.fill(B, "live", 64, 2).unwrap();
+    world.commit(B, "live");
+    world.create_on(A, "old", 512 * MIB);
+    world.fill(A, "old", 512, 1).unwrap_err();
+    world.commit(A, "old");
+    world.run(5 * SECOND);
+    assert_ne!(world.status().health, Health::Ok);
+
+    delete(&mut world, "old");
+    world.wait_ok();
+    check_is_kept(&mut world, "old");
+    world.fill(B, "live", 96, 3).unwrap();
+}
+
+/// The groups have written past s0, which is tiny, and all that fills it is in the trash.
+fn world_with_trash_on_a_tiny_server() -> World {
+    let mut world = World::with_disks(6, 1024, 1 << 30).with_trash(TRASH_TIME);
+    (world.servers[0].usage.slots, world.servers[0].is_faulty) = (150, true);
+    world.restart(0);
+    world.run(5 * SECOND);
+    world.create_on(B, "live", 8 * MIB);
+    fill_and_delete(&mut world, "old", 48);
+    world
+}
+
+#[test]
+#[should_panic(expected = "only the trash keeps the group from writing")]
+fn the_trash_gives_way_on_a_tiny_server_that_its_group_needs() {
+    let mut world = world_with_trash_on_a_tiny_server();
+    world.kill(5);
+    world.run(10 * SECOND);
+    let is_purged = trash(&mut world).is_empty();
+    assert!(is_purged, "only the trash keeps the group from writing");
+}
+
+#[test]
+fn the_status_advises_a_purge_when_the_trash_fills_a_tiny_server() {
+    let mut world = world_with_trash_on_a_tiny_server();
+    let reasons = world.status().reasons;
+    let advises = |it: &String| it.starts_with("s0 ") && it.contains("`stonework trash purge`");
+    assert!(reasons.iter().any(advises), "{reasons:?}");
 }
 
 #[test]
