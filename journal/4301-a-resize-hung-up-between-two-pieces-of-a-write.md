@@ -12,6 +12,6 @@
 
 **Cost.** A sharer that never rests for a second keeps its old size until it is paused.
 
-**What is left.** A crash between two pieces, and a resize while QEMU or the gateway is frozen there for over a second. NBD does not show where a guest's write ends.
+**What is left.** A crash between two pieces, and a resize while QEMU or the gateway is frozen there for over a second. NBD does not show where a guest's write ends. `finds/open/a_stopped_qemu_undoes_a_sharers_write_after_a_crash.py` shows the crash.
 
 **Test.** `a_resize_hangs_up_on_a_sharer_only_once_it_has_paused_its_writes`.
