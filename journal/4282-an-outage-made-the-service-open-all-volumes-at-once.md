@@ -10,4 +10,4 @@
 
 **The cost.** None that we know of. Back-ups that stall after they have opened their volumes still give up their places and keep their memory, so that they hold up no others.
 
-**The test.** `back_ups_that_have_waited_for_an_outage_open_their_volumes_in_turn`.
+**The test.** The script that found it now sees one back-up attached at a time, in 228 MiB. `back_ups_that_have_waited_for_an_outage_open_their_volumes_in_turn` passes without the fix too, for a reason that we have not found. So it shows only that back-ups go on after an outage, and no lasting test guards the fix yet.
