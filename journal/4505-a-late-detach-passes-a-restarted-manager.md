@@ -8,4 +8,4 @@
 
 **The proposed fix.** There is none yet.
 
-**The test.** There is none in the project.
+**The test.** `a_late_detach_undoes_no_later_attach_after_a_restart_of_the_manager` is expected to fail.

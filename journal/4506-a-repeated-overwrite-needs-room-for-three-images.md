@@ -8,4 +8,4 @@
 
 **The proposed fix.** There is none yet. IMAGES now says how to avoid it: run `snap rollback` and `snap rm` on the mark first.
 
-**The test.** There is none in the project.
+**The test.** `an_overwrite_that_is_repeated_after_a_kill_needs_room_for_only_two_images` is expected to fail.
