@@ -36,7 +36,7 @@ def story():
                     disk = connect(uri, 0)
                     disk.read(0, 512)
                     disk.s.close()
-                except ConnectionRefusedError as error:
+                except ConnectionError as error:
                     refusals.append(str(error))
                 time.sleep(0.01)
             reload.join()

@@ -11,7 +11,7 @@ def play():
     with Cluster(capacity=200 * M) as c:
         c.sh("volume", "create", "v", "--size", "64M")
         uri = c.sh("volume", "attach", "v", "--mode", "exclusive" if CONTROL else "shared")
-        words = ["qemu-img", "create", "--object", "secret,id=key,data=secret", "-f", "luks", "-o", "key-secret=key,iter-time=10", uri, "32M"]
+        words = ["qemu-img", "create", "--object", "secret,id=key,data=secret", "-f", "luks", "-o", "key-secret=key,iter-time=100", uri, "32M"]
         made = subprocess.run(words, capture_output=True, text=True, check=False)
         assert not made.returncode or "encryption header" in made.stderr, made.stderr
         return made.stderr
