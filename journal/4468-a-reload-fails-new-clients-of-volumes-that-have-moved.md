@@ -9,3 +9,5 @@
 **The proposed fix.** Pass such a connection on unanswered as soon as it names the volume, with the time of its greeting, in a loop that waits for nothing else. That changes the format between gateways.
 
 **The test.** `a_tls_client_that_connects_during_a_reload_cannot_write.py`, `a_reload_refuses_new_sharers_as_shut_out.py` and `a_paused_guest_stalls_new_clients_of_other_volumes_in_a_reload.py`, in `lab/reproducers/finds/open/`.
+
+In one of nine further plays a new client was not refused, but had its connection reset at its first read. The script counts that too.

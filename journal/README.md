@@ -569,6 +569,8 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4002](4002-disks-that-were-unmounted-in-turn-lost-writes.md) | Disks that were unmounted in turn lost writes |
 | [4003](4003-old-disks-signed-for-writes.md) | Old disks signed for writes |
 | [4004](4004-a-timer-admitted-blank-disks.md) | A timer admitted blank disks |
+| [4005](4005-passing-read-errors-destroyed-sound-data.md) | Passing read errors destroyed sound data |
+| [4006](4006-a-swapped-disk-lacked-the-servers-small-files.md) | A swapped disk lacked the server's small files |
 | [4040](4040-a-restore-revived-a-cancelled-removal.md) | A restore revived a cancelled removal, and a write was lost |
 | [4041](4041-the-manager-destroys-only-on-proof.md) | The manager destroys only on proof |
 | [4042](4042-a-restore-destroyed-snapshots-of-a-set.md) | A restore destroyed confirmed snapshots of a set |
@@ -590,6 +592,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4058](4058-a-restore-revoked-a-server-again.md) | A restore revoked a server again |
 | [4059](4059-a-restore-gave-up-a-server-that-was-down.md) | A restore gave up a server that was only down |
 | [4060](4060-a-revocation-threw-a-needed-column-away.md) | A plain `revoke` threw the last needed column away |
+| [4061](4061-a-notice-outlived-its-wish.md) | A notice outlived its wish |
 | [4080](4080-only-sealed-objects-condemn.md) | Only sealed objects condemn a back-up |
 | [4081](4081-one-wrong-reply-had-kept-back-ups-pruned.md) | One wrong reply had kept back-ups pruned |
 | [4082](4082-increments-succeeded-on-a-hollow-chain.md) | Increments succeeded on a hollow chain |
@@ -615,6 +618,9 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4124](4124-a-large-read-never-ended.md) | A large read never ended |
 | [4125](4125-a-near-reader-starves-a-distant-one.md) | A near reader starves a distant one |
 | [4126](4126-a-simulated-host-did-not-claim-its-takeover.md) | A simulated host did not claim its takeover |
+| [4140](4140-a-small-write-kept-its-whole-block.md) | A small write kept its whole block |
+| [4141](4141-copies-were-in-no-budget.md) | Copies were in no budget |
+| [4142](4142-copies-pass-the-memory-limit-in-an-outage.md) | Copies pass the memory limit in an outage, and hold up healthy volumes |
 | [4160](4160-a-new-standby-hid-an-old-leader.md) | A new standby hid an old leader from all new nodes |
 | [4161](4161-how-a-message-grows-in-format-12.md) | How a message grows in format 12 |
 | [4162](4162-a-lying-reader-took-the-holders-disk.md) | A lying reader took the holder's disk |
@@ -632,3 +638,70 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4206](4206-a-refused-difference-grew-its-volume.md) | A refused difference grew its volume |
 | [4207](4207-the-fence-agent-called-a-writing-node-off.md) | The fence agent called a node off that still wrote |
 | [4208](4208-an-overwrite-destroyed-its-volume-and-found-no-room.md) | An overwrite destroyed its volume, and then found no room |
+| [4209](4209-a-certificate-for-etcd-crashed-the-manager.md) | A certificate for etcd passed `config check`, and crashed the manager |
+| [4210](4210-an-images-copy-purged-the-trash.md) | The copy of a public image purged the trash, and filled the disks |
+| [4211](4211-going-back-left-sharers-with-the-keeper.md) | Going back to 0.3.0 left sharers hanging in the keeper |
+| [4212](4212-a-stale-note-refused-the-only-guest.md) | A stale note of the writer refused the only guest |
+| [4213](4213-a-cut-pipe-of-a-fat-disk-was-imported.md) | A cut pipe of a FAT disk was still imported |
+| [4214](4214-an-outage-that-ended-in-a-start-cut-the-journal.md) | An outage of reads that ended during a start cut the journal |
+| [4215](4215-what-the-fixes-of-release-0-4-cost.md) | What the fixes since 0.3.0 cost on the data path |
+| [4220](4220-a-dead-standbys-write.md) | A dead standby's write took the disk from the running guest |
+| [4221](4221-a-sharers-goodbye.md) | A sharer that said goodbye was shut out |
+| [4222](4222-a-restart-between-two-pieces.md) | A clean restart between two pieces of a sharer's write |
+| [4223](4223-a-detached-mount.md) | A new pod got a detached mount |
+| [4224](4224-a-late-detach.md) | A late detach ended a later attachment |
+| [4225](4225-pods-behind-their-idle-connections.md) | Pods hung behind their own idle connections |
+| [4240](4240-two-lies-minutes-apart-lost-a-write-in-a-fleet.md) | Two lies minutes apart lost a write in a fleet |
+| [4241](4241-a-salvage-left-committed-data-unreadable.md) | A salvage left committed data unreadable |
+| [4242](4242-a-former-host-read-old-data-after-a-salvage.md) | A former host read old data after a salvage |
+| [4243](4243-a-correct-gateway-was-accused-after-a-change-of-seats.md) | A correct gateway was accused after a change of seats |
+| [4260](4260-a-liars-root-read-otherwise-in-a-clone.md) | A liar's block was an error in a snapshot, and zeros in its clone |
+| [4261](4261-a-difference-kept-what-a-liar-had-dropped.md) | A difference kept blocks that its snapshot had lost |
+| [4262](4262-a-snapshot-kept-what-was-just-trimmed.md) | A snapshot just after a large trim kept all the trimmed parts |
+| [4280](4280-a-restore-after-a-deletion-took-an-older-back-up.md) | A restore after a deletion or a renaming took an older back-up |
+| [4281](4281-a-volume-stayed-without-a-back-up-beside-a-namesake.md) | A volume stayed without a back-up beside a namesake |
+| [4282](4282-an-outage-made-the-service-open-all-volumes-at-once.md) | An outage made the service open all volumes at once |
+| [4283](4283-a-killed-deletion-could-not-be-repeated.md) | A killed deletion of one volume's back-ups could not be repeated |
+| [4284](4284-a-killed-first-back-up-left-its-pieces-for-good.md) | A killed first back-up left its pieces for good |
+| [4300](4300-a-standbys-half-close-was-taken-for-its-death.md) | A standby's half-close was taken for its death |
+| [4301](4301-a-resize-hung-up-between-two-pieces-of-a-write.md) | A resize hung up between two pieces of a sharer's write |
+| [4302](4302-parked-connections-were-lost-before-they-were-taken-up.md) | Parked connections were lost before they had been taken up |
+| [4320](4320-old-disks-pass-beside-a-restored-manager.md) | Old disks pass beside a restored manager |
+| [4340](4340-a-new-key-deadlocked-a-replacement.md) | A server with a new key deadlocked a replacement |
+| [4341](4341-a-revocation-waits-for-a-replacement.md) | `revoke` of a server failed while one of its groups moved |
+| [4342](4342-the-trash-kept-the-health-unavailable.md) | The trash kept the health `unavailable` |
+| [4343](4343-the-trash-fills-a-tiny-server.md) | The trash fills a tiny server, and writes wait once another is down (open) |
+| [4439](4439-a-lying-reader-keeps-dead-servers-from-being-replaced.md) | A lying reader keeps dead servers from being replaced |
+| [4440](4440-a-lying-reader-keeps-every-revocation-unconfirmed.md) | A lying reader keeps every revocation unconfirmed |
+| [4441](4441-a-lying-reader-has-a-shared-log-closed-in-a-loop.md) | A lying reader has a shared log closed in a loop |
+| [4442](4442-a-lying-holder-is-never-deposed.md) | A lying holder is never deposed |
+| [4443](4443-one-servers-word-shrinks-every-log.md) | One server's word shrinks every log |
+| [4447](4447-a-serial-counts-other-tenants-volumes.md) | A serial counts other tenants' volumes |
+| [4454](4454-a-steady-guest-stalls-minutes-early-without-a-manager.md) | A steady guest stalls minutes early without a manager |
+| [4455](4455-busy-servers-get-correct-holders-deposed.md) | Busy servers get correct holders deposed |
+| [4456](4456-no-manager-can-read-a-large-state-from-etcd.md) | No manager can read a large state from etcd |
+| [4457](4457-a-clones-overwrites-get-enospc-on-full-disks.md) | A clone's overwrites get ENOSPC on full disks |
+| [4458](4458-trims-hang-or-get-enospc-on-full-disks.md) | Trims hang or get ENOSPC on full disks |
+| [4466](4466-a-short-pause-takes-a-sharers-disk.md) | A short pause takes a sharer's disk |
+| [4468](4468-a-reload-fails-new-clients-of-volumes-that-have-moved.md) | A reload fails new clients of volumes that have moved |
+| [4469](4469-a-resize-in-a-reload-tells-the-old-size.md) | A resize in a reload tells the old size |
+| [4470](4470-reads-wait-behind-a-limit-on-writes.md) | Reads wait behind a limit on writes |
+| [4471](4471-a-resize-hangs-a-client-that-is-sending.md) | A resize hangs a client that is sending |
+| [4472](4472-a-write-stays-on-too-few-servers-while-the-health-is-ok.md) | A write stays on too few servers while the health is `ok` |
+| [4473](4473-one-read-stops-a-guest-whose-host-has-lost-the-manager.md) | One read stops a guest whose host has lost the manager |
+| [4474](4474-a-read-hangs-behind-a-commit-that-no-manager-signs.md) | A read hangs behind a commit that no manager signs |
+| [4475](4475-a-set-just-after-two-servers-hang-stops-its-guests-reads.md) | A set just after two servers hang stops its guests' reads |
+| [4480](4480-luks-cannot-be-made-on-a-shared-attachment.md) | LUKS cannot be made on a shared attachment |
+| [4481](4481-can-stop-says-yes-beside-a-disk-that-hangs.md) | `can-stop` says yes beside a disk that hangs |
+| [4482](4482-a-disk-that-hangs-again-and-again-raises-no-alert.md) | A disk that hangs again and again raises no alert |
+| [4490](4490-the-alert-for-full-disks-fires-on-garbage.md) | The alert for full disks fires on garbage |
+| [4492](4492-the-status-is-ok-with-no-standby-left.md) | The status is `ok` with no standby left |
+| [4500](4500-an-idle-log-is-left-without-witnesses.md) | An idle log is left without witnesses |
+| [4501](4501-a-reader-hangs-beside-2f-dead-servers-after-a-managers-restart.md) | A reader hangs beside 2f dead servers after a manager's restart |
+| [4502](4502-a-shared-logs-leftover-rows-slept-until-a-restart.md) | A shared log's leftover rows slept until a restart |
+| [4503](4503-a-token-outlives-its-maker-and-is-not-listed.md) | A token outlives its maker, and is not listed |
+| [4504](4504-a-stale-note-of-parked-connections-shut-a-sharer-out.md) | A stale note of parked connections shut a sharer out |
+| [4505](4505-a-late-detach-passes-a-restarted-manager.md) | A late detach passes a restarted manager |
+| [4506](4506-a-repeated-overwrite-needs-room-for-three-images.md) | A repeated overwrite needs room for three images |
+| [4507](4507-a-salvaged-index-is-read-but-never-rebuilt.md) | A salvaged index is read, but never rebuilt |
+| [4508](4508-reads-hang-beside-three-dead-members-of-the-log.md) | Reads hang beside three dead members of the log |
