@@ -383,26 +383,31 @@ fn a_salvage_decides_again_when_servers_return_before_its_commit() {
     for restarts in [false, true] {
         let mut world = World::with_volume(6);
         world.commit(A, "v");
+        world.write(A, "v", 8192, 4096, 3).unwrap();
         world.run(2 * SECOND);
-        let copies = copy_disks(&world, 4);
+        let copies = copy_disks(&world, 3);
+        world.servers[5].is_deaf = true;
         world.write(A, "v", 4096, 4096, 2).unwrap();
         world.run(2 * SECOND);
         world.kill_host(A);
-        let disks = swap_disks(&mut world, 0..4, copies);
+        world.servers[5].is_deaf = false;
+        let disks = swap_disks(&mut world, 0..3, copies);
         world.accept_disks();
 
-        // The closer makes do with the other two, but its commit needs these.
-        (0..4).for_each(|index| world.servers[index].is_deaf = true);
+        // The closer gives up the twos, which only two others have. It keeps the threes, so its commit needs these.
+        (0..3).for_each(|index| world.servers[index].is_deaf = true);
         world.detach("v");
         salvage(&mut world, true).unwrap();
         if restarts {
             world.restart_manager();
         }
         world.run(45 * SECOND);
-        (0..4).for_each(|index| world.servers[index].is_deaf = false);
-        swap_disks(&mut world, 0..4, disks);
+        assert_eq!(world.record("v").log.lost_members.count(), 3);
+        (0..3).for_each(|index| world.servers[index].is_deaf = false);
+        swap_disks(&mut world, 0..3, disks);
         world.accept_disks();
         assert_eq!(take_over_and_read(&mut world), [1, 2]);
+        assert_eq!(world.read(B, "v", 8192), Ok(3));
     }
 }
 
