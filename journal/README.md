@@ -667,6 +667,7 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4301](4301-a-resize-hung-up-between-two-pieces-of-a-write.md) | A resize hung up between two pieces of a sharer's write |
 | [4302](4302-parked-connections-were-lost-before-they-were-taken-up.md) | Parked connections were lost before they had been taken up |
 | [4320](4320-old-disks-pass-beside-a-restored-manager.md) | Old disks pass beside a restored manager |
+| [4321](4321-a-test-of-salvages-lost-its-stall.md) | A test of salvages lost its stall |
 | [4340](4340-a-new-key-deadlocked-a-replacement.md) | A server with a new key deadlocked a replacement |
 | [4341](4341-a-revocation-waits-for-a-replacement.md) | `revoke` of a server failed while one of its groups moved |
 | [4342](4342-the-trash-kept-the-health-unavailable.md) | The trash kept the health `unavailable` |
@@ -705,3 +706,4 @@ Entries up to 1970 name some branches and about fifty commits that are lost. The
 | [4506](4506-a-repeated-overwrite-needs-room-for-three-images.md) | A repeated overwrite needs room for three images |
 | [4507](4507-a-salvaged-index-is-read-but-never-rebuilt.md) | A salvaged index is read, but never rebuilt |
 | [4508](4508-reads-hang-beside-three-dead-members-of-the-log.md) | Reads hang beside three dead members of the log |
+| [4509](4509-leads-from-the-tests-of-the-fixes.md) | Leads from the tests of the fixes |
