@@ -242,7 +242,7 @@ def images(c):
         c.expect_refusal("an image that is too large", "volume", "import", "image", "huge.raw", "--overwrite")
         c.expect(exports(image) and (c.directory / "in.raw").read_bytes() == image, "the refusals lost nothing")
         subprocess.run(
-            ["stonework", "volume", "--config", c.admin, "import", "image", "-", "--overwrite"],
+            ["stonework", "volume", "--config", c.admin, "import", "image", "-", "--overwrite", "--length", "5000"],
             cwd=c.directory,
             input=image[:5000],
             check=True,

@@ -25,13 +25,16 @@ impl SnapshotName {
     /// Begins the name of the ephemeral client of an import.
     pub const IMPORTER_PREFIX: &str = "import-";
 
-    /// The snapshot that this ephemeral client takes before it writes, and deletes once it has written
-    /// everything. While a volume has such a snapshot, only an import may use it.
-    pub fn of_unfinished_import(volume: &str, importer: &str) -> Self {
-        Self {
+    /// The snapshot that this ephemeral client takes before it writes, and the one that it takes if it has emptied
+    /// the volume. It deletes them once it has written everything. While a volume has one, only an import may use it.
+    pub fn of_unfinished_import(volume: &str, importer: &str) -> [Self; 2] {
+        let digits = importer.trim_start_matches(Self::IMPORTER_PREFIX);
+        let complement = !u32::from_str_radix(digits, 16).unwrap_or(0);
+        let second = format!("{}{complement:08x}", Self::IMPORTER_PREFIX);
+        [importer, &second].map(|it| Self {
             volume: volume.into(),
-            snapshot: format!("unfinished-{importer}"),
-        }
+            snapshot: format!("unfinished-{it}"),
+        })
     }
 
     /// Says that the snapshot is pending.

@@ -207,6 +207,7 @@ impl Exports {
         attachment: Attachment,
         worker: usize,
         sharers: Option<Arc<Sharers>>,
+        sole_writer: SoleWriter,
     ) -> Arc<Export> {
         Arc::new(Export {
             block_bytes: attachment.credentials().volume.block_bytes as usize,
@@ -215,7 +216,7 @@ impl Exports {
             account: Account::new(self.budget.clone()),
             claims: Claims::new(*lock(&self.retired_at)),
             sharers,
-            sole_writer: SoleWriter::default(),
+            sole_writer,
             departure: Departure::default(),
             io: Mutex::default(),
             reconnects_below_bytes: AtomicU64::new(0),

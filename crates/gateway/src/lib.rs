@@ -41,6 +41,7 @@ mod sharers;
 mod socket;
 mod sockets;
 mod sole_writer;
+mod state_dir;
 mod tls;
 mod watcher;
 mod worker;
@@ -63,8 +64,8 @@ use handover::{Handover, Parts, Terms};
 use listener::{Listener, Step};
 use served::{Custody, Served, SharedServed};
 use session::SessionContext;
-use sharers::StateDir;
 pub use sockets::MAX_SOCKET_DIR_BYTES;
+use state_dir::StateDir;
 #[cfg(feature = "fuzzing")]
 pub use tls::Tls;
 use watcher::Watcher;

@@ -1,8 +1,10 @@
 //! What the kernel knows at this moment of a connection's client, for any thread that asks.
 
 use std::sync::{Arc, Weak};
+use std::{fs, io};
 
-use rustix::event::PollFlags;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::process::{Pid, PidfdFlags};
 use stonework_nbd::Client;
 
 use crate::disconnects::Path;
@@ -82,9 +84,32 @@ pub(crate) fn far_end(stream: &Stream) -> Option<FarEnd> {
     loopback::find(tcp.peer_addr().ok()?, tcp.local_addr().ok()?)
 }
 
+fn pid_of(pid: u32) -> Option<Pid> {
+    Pid::from_raw(pid.try_into().ok()?)
+}
+
 pub(crate) fn has_exited(pid: u32) -> bool {
-    let pid = i32::try_from(pid)
+    pid_of(pid)
+        .is_some_and(|it| rustix::process::test_kill_process(it) == Err(rustix::io::Errno::SRCH))
+}
+
+/// Differs for each start of the host.
+pub(crate) fn boot() -> io::Result<String> {
+    Ok(fs::read_to_string("/proc/sys/kernel/random/boot_id")?
+        .trim()
+        .into())
+}
+
+/// Tells a running process from one that has its number later. Before Linux 6.9, only a reboot changes it.
+///
+/// The gateway's unit hides other users' processes in `/proc`, so their times of start cannot serve.
+pub(crate) fn identity_of(pid: u32) -> Option<String> {
+    let process = rustix::process::pidfd_open(pid_of(pid)?, PidfdFlags::empty()).ok()?;
+    let exit = &mut [PollFd::new(&process, PollFlags::IN)];
+    let has_exited = rustix::event::poll(exit, Some(&Timespec::default())).ok()? > 0;
+    let inode = rustix::fs::fstat(&process)
         .ok()
-        .and_then(rustix::process::Pid::from_raw);
-    pid.is_some_and(|it| rustix::process::test_kill_process(it) == Err(rustix::io::Errno::SRCH))
+        .filter(|_| !has_exited)?
+        .st_ino;
+    Some(format!("{} {inode}", boot().ok()?))
 }

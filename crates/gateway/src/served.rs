@@ -12,7 +12,7 @@ use stonework_map::{Access, Credentials};
 use stonework_nbd::Slot;
 
 use crate::exports::{Export, Exports, TOO_MANY_VOLUMES};
-use crate::sharers::StateDir;
+use crate::state_dir::StateDir;
 use crate::worker_handle::{WorkerCommand, WorkerHandle};
 
 /// Which process opens the node's attachments, and tends their files.
@@ -124,7 +124,8 @@ impl Served {
         };
         tracing::info!(volume = name, "serving {name} ({mode})");
 
-        let export = self.exports.make(attachment, worker, sharers);
+        let sole_writer = self.state_dir.sole_writer(listed);
+        let export = self.exports.make(attachment, worker, sharers, sole_writer);
         self.open.insert(listed.id, export.clone());
         Ok(export)
     }

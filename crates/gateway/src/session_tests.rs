@@ -136,7 +136,7 @@ impl Gateway {
 
     fn with_sharers(path: Path, budget: Arc<Budget>, sharers: Option<Arc<Sharers>>) -> Self {
         let exports = Arc::new(Exports::new(budget.clone(), vec!["v".into()]));
-        let export = exports.make(attachment(), 0, sharers);
+        let export = exports.make(attachment(), 0, sharers, Default::default());
         exports.offer(&listed(1), &export);
         let context = Arc::new(SessionContext {
             exports,

@@ -4,72 +4,22 @@
 //! **Invariant.** The file has a connection's note before any of its writes is stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
-use stonework_control::{Attachment, ShutOut};
+use stonework_control::ShutOut;
 use stonework_nbd::{Client, Doubts, Slot, SuspendedDoubt, Verdict};
 
 use crate::doubt_file::DoubtFile;
 use crate::peer::{self, Peer};
 use crate::socket::Socket;
 
-const EXTENSION: &str = "doubts";
-
 /// The kernel does not announce that a reply has been read. So a connection looks again after half of the time
 /// for which it has been idle, within these limits.
 const MIN_RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The [`Sharers`] of all attachments. Each outlasts its attachment's exports, of which there may be several in turn.
-pub(crate) struct StateDir {
-    pub path: PathBuf,
-    open: BTreeMap<PathBuf, Arc<Sharers>>,
-}
-
-impl StateDir {
-    pub fn new(path: PathBuf) -> Self {
-        let open = BTreeMap::new();
-        Self { path, open }
-    }
-
-    /// Fails with [`io::ErrorKind::WouldBlock`] while another process serves the attachment from this directory.
-    /// The connections in the slots `arriving` are about to be [resumed](Sharers::resume).
-    pub fn open(&mut self, attachment: &Attachment, arriving: &[Slot]) -> io::Result<Arc<Sharers>> {
-        let path = self.path_of(attachment);
-        if self
-            .open
-            .get(&path)
-            .is_none_or(|it| it.table().file.is_left())
-        {
-            let sharers = Sharers::open_for(&path, &attachment.name, arriving)?;
-            self.open.insert(path.clone(), sharers);
-        }
-        Ok(self.open[&path].clone())
-    }
-
-    /// Removes the files of all other attachments, including those that ended while no gateway ran, and the
-    /// ledgers of release 0.2.
-    pub fn retain(&mut self, attachments: &[Attachment]) {
-        let paths = BTreeSet::from_iter(attachments.iter().map(|it| self.path_of(it)));
-        self.open.retain(|path, _| paths.contains(path));
-
-        let entries = fs::read_dir(&self.path).into_iter().flatten();
-        for path in entries.flatten().map(|entry| entry.path()) {
-            let is_own = (path.extension()).is_some_and(|it| it == EXTENSION || it == "ledger");
-            if is_own && !paths.contains(&path) {
-                let _ = fs::remove_file(path);
-            }
-        }
-    }
-
-    fn path_of(&self, attachment: &Attachment) -> PathBuf {
-        let label = attachment.capability.label();
-        self.path.join(format!("{label}.{EXTENSION}"))
-    }
-}
 
 /// Why a client gets no connection now.
 pub(crate) enum Denial {
@@ -99,9 +49,8 @@ impl Sharers {
         Self::open_for(path, volume, &[])
     }
 
-    fn open_for(path: &Path, volume: &str, arriving: &[Slot]) -> io::Result<Arc<Self>> {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        let (file, notes) = DoubtFile::open(path, boot.trim())?;
+    pub fn open_for(path: &Path, volume: &str, arriving: &[Slot]) -> io::Result<Arc<Self>> {
+        let (file, notes) = DoubtFile::open(path, &peer::boot()?)?;
         let doubts = Doubts::restore(notes);
         for (_, client) in doubts
             .shut_out()
@@ -117,6 +66,11 @@ impl Sharers {
             peers,
         });
         Ok(Arc::new(Self { volume, table }))
+    }
+
+    /// Whether the file has been left to another process.
+    pub fn is_left(&self) -> bool {
+        self.table().file.is_left()
     }
 
     /// The widest refusal that is in force.

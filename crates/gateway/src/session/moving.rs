@@ -68,7 +68,7 @@ impl Session {
             guard: guard.expect("an open connection has a guard").suspend(),
             is_sole_writer: self
                 .process
-                .is_some_and(|it| export.sole_writer.is_writer(it)),
+                .is_some_and(|it| export.sole_writer.is_writer(it.pid)),
             is_guest: sharer.as_ref().is_some_and(|it| it.is_guest()),
             doubt: sharer
                 .and_then(|it| it.ask(Doubts::suspend))
@@ -100,11 +100,10 @@ impl Session {
                 );
             }
             (None, _, Client::Guest(pid) | Client::Process(pid)) if state.has_own_socket => {
-                export.sole_writer.add_connection(pid, peer);
+                process = Some(export.sole_writer.add_connection(pid, peer));
                 if state.is_sole_writer {
                     let _ = export.sole_writer.claim(pid);
                 }
-                process = Some(pid);
             }
             (None, ..) => {}
         }

@@ -131,17 +131,22 @@ impl Registry {
     /// Refuses a volume that an import is writing, or has left half written.
     pub(crate) fn check_is_whole(&self, volume: VolumeId) -> Result<(), Refusal> {
         stonework_mutant::mutant!(hands_out_unfinished => return Ok(()));
-        let mut marks = self
-            .snapshot_names(volume)
-            .filter(|it| is_unfinished_import(it));
-        let Some(mark) = marks.find(|name| self.snapshot_named(volume, name).is_some()) else {
+        let is_mark =
+            |it: &&String| is_unfinished_import(it) && self.snapshot_named(volume, it).is_some();
+        let marks = Vec::from_iter(self.snapshot_names(volume).filter(is_mark));
+        let Some(oldest) = marks.first() else {
             return Ok(());
         };
         let name = &self.volumes[&volume].name;
+        let deletions = marks
+            .iter()
+            .rev()
+            .map(|it| format!(", then `stonework snap rm {name}@{it}`"));
+        let deletions = String::from_iter(deletions);
         let message = format!("an import into {name} has not finished");
         Err(Refusal::new(RefusalKind::InUse, message).because(Cause::ImportUnfinished).hint(format!(
             "if it has failed or was killed, import again with --overwrite; or go back to what it began \
-             with: `stonework snap rollback {name}@{mark}`, then `stonework snap rm {name}@{mark}`"
+             with: `stonework snap rollback {name}@{oldest}`{deletions}"
         )))
     }
 

@@ -157,7 +157,7 @@ fn check_is_importers(
 ) -> Result<(), Refusal> {
     let is_its_own = |node: &str| {
         is_importer(registry, node)
-            && SnapshotName::of_unfinished_import(&name.volume, node) == *name
+            && SnapshotName::of_unfinished_import(&name.volume, node).contains(name)
     };
     if registry
         .attached(volume)

@@ -13,6 +13,7 @@ use stonework_map::Code;
 use super::attachment::{CopyMonitor, CopyProgress};
 use super::export::Export;
 use super::import::{Import, NewVolume};
+use super::source::Length;
 use super::{ExportDiff, ImportDiff};
 use crate::admin::Admin;
 use crate::output::say;
@@ -46,6 +47,10 @@ pub struct ImportArguments {
     /// Copy the bytes as they are, even if they look like qcow2 or another format
     #[arg(long)]
     raw: bool,
+    /// The exact length of a raw image in a pipe, or `unknown` to accept any. Needed unless the image fills the
+    /// volume, or begins with a partition table, ext4 or XFS
+    #[arg(long, value_name = "SIZE")]
+    length: Option<Length>,
 }
 
 #[derive(Args)]
@@ -73,6 +78,7 @@ pub fn import(admin: &Admin, meant: Option<VolumeView>, arguments: ImportArgumen
         overwrite,
         force,
         raw,
+        length,
     } = arguments;
     let block_bytes = block_size
         .0
@@ -92,6 +98,7 @@ pub fn import(admin: &Admin, meant: Option<VolumeView>, arguments: ImportArgumen
         overwrite,
         force,
         raw,
+        length,
     }
     .open()?;
     let copied = with_monitor(meant, |monitor| import.run(&config, monitor))?;

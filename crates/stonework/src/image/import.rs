@@ -23,8 +23,8 @@ use super::apply::{Stream, apply};
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, RESTART_SECONDS, node_names,
 };
-use super::source::Source;
-use super::unfinished::{OldData, Unfinished};
+use super::source::{Length, Source};
+use super::unfinished::Unfinished;
 use super::{CHUNK_BYTES, stretches_with_data};
 use crate::volume::ask_patiently;
 
@@ -52,6 +52,8 @@ pub struct Import {
     pub force: bool,
     /// Whether to copy an image that looks like another format, such as qcow2.
     pub raw: bool,
+    /// How long a raw image is, which a pipe does not tell.
+    pub length: Option<Length>,
 }
 
 /// The volume that an import creates.
@@ -83,7 +85,7 @@ enum Image {
 impl Import {
     /// Reads the start of the image, which may wait for a pipe.
     pub fn open(self) -> Result<OpenedImport> {
-        let mut source = Source::open(&self.image)?;
+        let mut source = Source::open(&self.image, self.length)?;
         let (size_bytes, image) = if source.is_from_ceph() && !self.raw {
             let (stream, size_bytes) = source.into_differences().context(UNREADABLE)?;
             (size_bytes, Image::Ceph(Box::new(stream)))
@@ -91,7 +93,7 @@ impl Import {
             if !self.raw {
                 source.check_is_raw()?;
             }
-            (source.size_bytes, Image::Raw(source))
+            (source.expected_bytes(), Image::Raw(source))
         };
         Ok(OpenedImport {
             import: self,
@@ -116,7 +118,7 @@ impl Import {
             image_bytes.and_then(|bytes| bytes.checked_next_multiple_of(block_bytes.max(1).into()));
         let size_bytes = size_bytes
             .or(fitting)
-            .context("a pipe does not tell its size\nhint: give the volume's with --size")?;
+            .context("a pipe does not tell its size\nhint: give the image's with --length, or the volume's with --size")?;
         ensure!(
             image_bytes <= Some(size_bytes),
             "the image is larger than {}\nhint: leave --size out",
@@ -196,6 +198,7 @@ impl OpenedImport {
                 overwrite: false,
                 force: false,
                 raw: false,
+                length: None,
             },
         }
     }
@@ -249,20 +252,20 @@ impl OpenedImport {
         let name = &self.import.volume;
         let view = attachment.attach(name, Access::Exclusive, self.import.force, monitor)?;
         let volume = attachment.open(name, monitor)?;
-        let old_data = if self.import.overwrite {
-            OldData::Destroyed
-        } else {
+        if !self.import.overwrite {
             let (_, is_empty) = monitor.watch(volume.clone(), None, |it, _| is_empty(it))?;
             ensure!(
                 is_empty,
                 "{name} holds data\nhint: use --overwrite to destroy that"
             );
-            OldData::Kept
-        };
+        }
 
-        let unfinished =
-            Unfinished::begin(admin, &attachment, (&view, &volume), old_data, monitor)?;
-        match self.copy(volume, monitor) {
+        let mut unfinished = Unfinished::begin(admin, &attachment, (&view, &volume), monitor)?;
+        let emptied = match self.import.overwrite {
+            true => unfinished.empty(&volume, monitor),
+            false => Ok(()),
+        };
+        match emptied.and_then(|()| self.copy(volume, monitor)) {
             Ok(copied) => {
                 unfinished.finish(monitor)?;
                 attachment.end(monitor).map(|()| copied)
@@ -416,7 +419,7 @@ fn copy_raw(mut source: Source, volume: &Volume, counters: &ProgressCounters) ->
         }
         counters.done_bytes.store(source.position, Relaxed);
     }
-    source.finish()?;
+    source.finish(volume.size_bytes())?;
     counters.done_bytes.store(source.position, Relaxed);
     Ok(writes
         .into_iter()

@@ -28,7 +28,7 @@ use super::attachment::{
 use super::import::is_empty;
 use super::origin::{self, find_snapshot};
 use super::source::open_input;
-use super::unfinished::{OldData, Unfinished};
+use super::unfinished::Unfinished;
 use crate::snap::after_flattening;
 use crate::volume::await_settings;
 
@@ -163,18 +163,20 @@ impl ImportDiff {
         grow(&mut admin, &attached, &volume, header.size_bytes)?;
 
         let replaces = overwrite && header.from.is_none();
-        let old_data = match end {
-            End::Checked(_) if replaces => OldData::Destroyed,
-            _ => OldData::Kept,
+        let mut unfinished = Unfinished::begin(admin, &attachment, (&attached, &volume), &monitor)?;
+        // A pipe may yet turn out to be wrong, so its volume's old data is kept.
+        let emptied = match end {
+            End::Checked(_) if replaces => unfinished.empty(&volume, &mut monitor),
+            _ => Ok(()),
         };
-        let target = (&attached, &volume);
-        let unfinished = Unfinished::begin(admin, &attachment, target, old_data, &mut monitor)?;
         let size_bytes = Some(header.size_bytes);
-        let applied = monitor.watch(volume.clone(), size_bytes, move |volume, counters| {
-            if replaces {
-                volume.trim(0, volume.size_bytes())?;
-            }
-            apply(&mut stream, UNREADABLE, volume, counters).map(|()| stream.origin())
+        let applied = emptied.and_then(|()| {
+            monitor.watch(volume.clone(), size_bytes, move |volume, counters| {
+                if replaces {
+                    volume.trim(0, volume.size_bytes())?;
+                }
+                apply(&mut stream, UNREADABLE, volume, counters).map(|()| stream.origin())
+            })
         });
         let applied = applied.and_then(|(copied, origin)| {
             match end {

@@ -5,21 +5,42 @@ use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
+use std::str::FromStr;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
-use stonework_control::Waiting;
+use stonework_control::{Size, Waiting};
 use stonework_rbd_diff::{IMAGE_BANNER, Reader};
 
 use super::apply::Stream;
 use super::format::{SECTOR_BYTES, Start};
 use super::{CHUNK_BYTES, extent};
 
+/// What the user says of an image's length.
+#[derive(Clone, Copy)]
+pub enum Length {
+    /// The image has exactly so many bytes.
+    Bytes(u64),
+    /// The image ends wherever its pipe does.
+    Unknown,
+}
+
+impl FromStr for Length {
+    type Err = <Size as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.trim().eq_ignore_ascii_case("unknown") {
+            true => Ok(Self::Unknown),
+            false => text.parse().map(|Size(bytes)| Self::Bytes(bytes)),
+        }
+    }
+}
+
 pub(crate) struct Source {
     file: File,
     /// The image's size, which is unknown for a pipe.
-    pub size_bytes: Option<u64>,
+    size_bytes: Option<u64>,
     /// When the image was last changed before it was opened, if it is a file.
     modified_at: Option<SystemTime>,
     /// The first chunk, until it is taken.
@@ -30,13 +51,14 @@ pub(crate) struct Source {
     tail: Vec<u8>,
     /// How a pipe began, if its end has yet to show that it is raw.
     unchecked: Option<Start>,
-    /// How long a pipe's start says that it is, and what says so.
+    stated: Option<Length>,
+    /// How long the image's start says that it is, and what says so.
     least_bytes: Option<(u64, &'static str)>,
 }
 
 impl Source {
     /// `-` is the standard input.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, stated: Option<Length>) -> Result<Self> {
         let mut file = open_input(path)?;
         let metadata = file.metadata()?;
         let kind = metadata.file_type();
@@ -54,6 +76,7 @@ impl Source {
             position: 0,
             tail: Vec::new(),
             unchecked: None,
+            stated,
             least_bytes: None,
         };
         let head = source
@@ -63,8 +86,23 @@ impl Source {
             !head.is_empty(),
             "the image is empty\nhint: check the file, or the command that feeds the pipe"
         );
+        if let (Some(size_bytes), Some(Length::Bytes(stated))) = (size_bytes, stated) {
+            ensure!(
+                size_bytes == stated,
+                "the image has {size_bytes} bytes, and not {stated}\nhint: check the file, or leave --length out"
+            );
+        }
+        source.least_bytes = extent::least_bytes(&head);
         source.head = Some(head);
         Ok(source)
+    }
+
+    /// The image's length, if that is known ahead.
+    pub fn expected_bytes(&self) -> Option<u64> {
+        match self.stated {
+            Some(Length::Bytes(bytes)) => Some(bytes),
+            Some(Length::Unknown) | None => self.size_bytes,
+        }
     }
 
     /// Whether this is a file of `rbd export --export-format 2`.
@@ -94,7 +132,6 @@ impl Source {
     pub fn check_is_raw(&mut self) -> Result<()> {
         let head = self.head.as_deref().unwrap_or_default();
         let start = Start::check(head)?;
-        self.least_bytes = extent::least_bytes(head).filter(|_| self.size_bytes.is_none());
         match self.size_bytes {
             _ if self.position < CHUNK_BYTES => start.check_end(self.position, &self.tail),
             Some(size_bytes) => {
@@ -136,17 +173,12 @@ impl Source {
 
     /// Call it after the last chunk. The end of a file that has been cut short looks like a hole,
     /// and one that is being replaced may have its old size again by now.
-    pub fn finish(&mut self) -> Result<()> {
+    pub fn finish(&mut self, volume_bytes: u64) -> Result<()> {
         if let Some(start) = self.unchecked {
             start.check_end(self.position, &self.tail)?;
         }
-        if let Some((bytes, witness)) = self.least_bytes {
-            ensure!(
-                self.position >= bytes,
-                "the pipe has ended after {} bytes, and the image's {witness} needs {bytes}\n\
-                 hint: check the command that feeds the pipe; or use --raw if the image is meant to be so short",
-                self.position
-            );
+        if self.size_bytes.is_none() {
+            self.check_pipe_is_whole(volume_bytes)?;
         }
 
         let mut is_unchanged = true;
@@ -162,6 +194,27 @@ impl Source {
             "the image has changed meanwhile\nhint: stop whatever writes to it"
         );
         Ok(())
+    }
+
+    /// A pipe whose feeder fails looks like a shorter image. So something must show that this is the image's end:
+    /// the user's word, the image's start, or a volume that has no room for more.
+    fn check_pipe_is_whole(&self, volume_bytes: u64) -> Result<()> {
+        let read = self.position;
+        let problem = match (self.stated, self.least_bytes) {
+            (Some(Length::Bytes(bytes)), _) if read != bytes => format!("--length says {bytes}"),
+            (None, Some((bytes, witness))) if read < bytes => {
+                format!("the image's {witness} needs {bytes}")
+            }
+            (None, None) if read < volume_bytes => {
+                "nothing shows that this is the whole image".into()
+            }
+            _ => return Ok(()),
+        };
+        bail!(
+            "the pipe has ended after {read} bytes, and {problem}\n\
+             hint: check the command that feeds the pipe; give the image's true length with --length, \
+             or accept any with `--length unknown`"
+        )
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {

@@ -4,13 +4,16 @@
 //! only imports use a volume that has such a snapshot, and a restored manager finds it in the volume's record.
 //! The snapshot is also what a failed import rolls back to. Each import takes its own, so that one which has
 //! lost the volume cannot delete that of the next.
+//!
+//! That mark keeps the old data, and the disks may have no room for two images. So `--overwrite` empties the marked
+//! volume, takes a second mark, and only then deletes the first. The volume is never without one.
 
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use stonework_client::Volume;
 use stonework_control::{
-    Error, ManagerClient, RefusalKind, SnapshotName, SnapshotState, VolumeView,
+    Error, ManagerClient, RefusalKind, SnapshotName, SnapshotState, SnapshotView, VolumeView,
     is_unfinished_import,
 };
 use stonework_map::{Pin, VolumeId};
@@ -18,21 +21,15 @@ use stonework_map::{Pin, VolumeId};
 use super::attachment::{CopyMonitor, EphemeralAttachment, RESTART_SECONDS};
 use crate::volume::{SETTINGS_SECONDS, ask_patiently, await_confirmation, await_fence};
 
-/// What becomes of the data that a volume has before an import.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum OldData {
-    /// It stays until the import has succeeded.
-    Kept,
-    /// It goes first, so that the disks need no room for both.
-    Destroyed,
-}
-
 /// A volume that an import may have begun to write.
 pub(super) struct Unfinished {
     admin: ManagerClient,
     volume: VolumeId,
+    /// The first mark, which has the old data.
     mark: SnapshotName,
-    old_data: OldData,
+    /// The name of the mark that may follow the volume's emptying.
+    second_mark: String,
+    has_old_data: bool,
 }
 
 impl Unfinished {
@@ -41,8 +38,7 @@ impl Unfinished {
         mut admin: ManagerClient,
         attachment: &EphemeralAttachment,
         (view, volume): (&VolumeView, &Volume),
-        old_data: OldData,
-        monitor: &mut CopyMonitor,
+        monitor: &CopyMonitor,
     ) -> Result<Self> {
         let name = &view.name;
         ensure!(
@@ -50,61 +46,58 @@ impl Unfinished {
             "an import takes a snapshot, and {name} has {}, which is the most\nhint: delete some first",
             Pin::MAX
         );
-        // This is one entry of the log, so no part of the old data is left if the import is killed.
-        let empty = |volume: &Volume, _: &_| Ok(volume.trim(0, volume.size_bytes())?);
-        let emptied = match old_data {
-            OldData::Kept => Ok(()),
-            OldData::Destroyed => monitor.watch(volume.clone(), None, empty).map(drop),
-        };
 
-        // A trim that was interrupted may yet take effect, so the mark is asked for all the same.
         admin.keep_to(view);
-        let mark = SnapshotName::of_unfinished_import(name, attachment.node());
-        let snapshot = admin.create_snapshot(&mark);
-        let marked = emptied.and_then(|()| monitor.await_snapshot(&mut admin, &snapshot?));
-        match (marked, old_data) {
-            (Ok(()), _) => Ok(Self {
-                admin,
-                volume: view.id,
-                mark,
-                old_data,
-            }),
-            (Err(error), OldData::Kept) => {
-                let _ = admin.delete_snapshot(&mark, true);
-                Err(error)
-            }
-            (Err(error), OldData::Destroyed) => Err(error.context(format!(
-                "{name} may have been emptied, and has nothing of the import\n\
-                 hint: import it again, with --overwrite"
-            ))),
+        let [mark, second] = SnapshotName::of_unfinished_import(name, attachment.node());
+        let snapshot = admin.create_snapshot(&mark).map_err(anyhow::Error::from);
+        if let Err(error) = snapshot.and_then(|it| monitor.await_snapshot(&mut admin, &it)) {
+            let _ = admin.delete_snapshot(&mark, true);
+            return Err(error.context(format!(
+                "cannot mark {name} for the import, so it is unchanged"
+            )));
         }
+        Ok(Self {
+            admin,
+            volume: view.id,
+            mark,
+            second_mark: second.snapshot,
+            has_old_data: true,
+        })
+    }
+
+    /// Empties the volume, and gives up its old data to make room for the new.
+    pub fn empty(&mut self, volume: &Volume, monitor: &mut CopyMonitor) -> Result<()> {
+        let trim = |volume: &Volume, _: &_| Ok(volume.trim(0, volume.size_bytes())?);
+        monitor.watch(volume.clone(), None, trim)?;
+
+        let second = match self.admin.create_snapshot(&self.second_mark()) {
+            // The first mark does as well, if the disks have room for both images.
+            Err(error) if error.refusal().is_some() => return Ok(()),
+            second => second?,
+        };
+        monitor.await_snapshot(&mut self.admin, &second)?;
+
+        self.has_old_data = false;
+        let first = self.mark.snapshot.clone();
+        monitor
+            .await_confirmation(|| self.delete_marks(|marks| marks.retain(|it| it.name == first)))
     }
 
     /// Call it once all is written. It also deletes the marks of the imports that came before, whose work
     /// this one has replaced. Returns the volume's present name, and a client that keeps to that.
     pub fn finish(mut self, monitor: &CopyMonitor) -> Result<(String, ManagerClient)> {
+        let own = self.own_marks();
         let deleted = monitor.await_confirmation(|| {
-            self.follow_renaming()?;
-            let mut marks = self.admin.list_snapshots(&self.mark.volume)?;
-            marks.retain(|it| is_unfinished_import(&it.name));
-            let own = marks.iter().position(|it| it.name == self.mark.snapshot);
-            marks.truncate(own.map_or(0, |index| index + 1));
-            for mark in marks
-                .iter()
-                .filter(|it| it.state != SnapshotState::Deleting)
-            {
-                self.admin.delete_snapshot(&mark.full_name(), true)?;
-            }
-            // A restore could otherwise bring a mark back, after a guest has used the volume.
-            marks.first().map_or(Ok(()), |it| {
-                Err(it.full_name().unconfirmed_deletion().into())
+            self.delete_marks(|marks| {
+                let last = marks.iter().rposition(|it| own.contains(&it.name));
+                marks.truncate(last.map_or(0, |index| index + 1));
             })
         });
         deleted.with_context(|| {
             format!(
-                "the copy is whole, but {} may still count as unfinished\n\
-                 hint: run `stonework snap rm {}`",
-                self.mark.volume, self.mark
+                "the copy is whole, but {0} may still count as unfinished\n\
+                 hint: run `stonework snap ls {0}`, and `stonework snap rm` on those called unfinished-import-…",
+                self.mark.volume
             )
         })?;
         Ok((self.mark.volume, self.admin))
@@ -114,14 +107,17 @@ impl Unfinished {
     /// the outcome to the error.
     pub fn undo(mut self, attachment: EphemeralAttachment, error: anyhow::Error) -> anyhow::Error {
         drop(attachment);
-        let is_undone = self.old_data == OldData::Kept && self.roll_back().is_ok();
+        let is_undone = self.has_old_data && self.roll_back().is_ok();
         let name = &self.mark.volume;
         error.context(match is_undone {
             true => format!("the import failed, and {name} holds what it held before"),
             false => format!(
                 "{name} holds only a part of the import, and nobody can use it, unless another command has taken it over\n\
                  hint: import it again, with --overwrite; or run `stonework snap rollback {0}` and `stonework snap rm {0}`",
-                self.mark
+                match self.has_old_data {
+                    true => self.mark.clone(),
+                    false => self.second_mark(),
+                }
             ),
         })
     }
@@ -132,8 +128,40 @@ impl Unfinished {
         let Self { admin, mark, .. } = self;
         let volume = admin.roll_back(&mark.volume, &mark.snapshot)?;
         await_fence(admin, volume, |_| false, SETTINGS_SECONDS)?;
-        admin.delete_snapshot(mark, true)?;
-        await_confirmation(SETTINGS_SECONDS, || admin.check_snapshot_deletion(mark))
+        let own = self.own_marks();
+        await_confirmation(SETTINGS_SECONDS, || {
+            self.delete_marks(|marks| marks.retain(|it| own.contains(&it.name)))
+        })
+    }
+
+    /// Deletes those of the volume's marks that `choose` leaves in the list, the newest first. It succeeds once they
+    /// are gone for good, since a restore could otherwise bring a mark back after a guest has used the volume.
+    fn delete_marks(&mut self, choose: impl Fn(&mut Vec<SnapshotView>)) -> Result<(), Error> {
+        self.follow_renaming()?;
+        let mut marks = self.admin.list_snapshots(&self.mark.volume)?;
+        marks.retain(|it| is_unfinished_import(&it.name));
+        choose(&mut marks);
+        for mark in marks
+            .iter()
+            .rev()
+            .filter(|it| it.state != SnapshotState::Deleting)
+        {
+            self.admin.delete_snapshot(&mark.full_name(), true)?;
+        }
+        marks.first().map_or(Ok(()), |it| {
+            Err(it.full_name().unconfirmed_deletion().into())
+        })
+    }
+
+    fn own_marks(&self) -> [String; 2] {
+        [self.mark.snapshot.clone(), self.second_mark.clone()]
+    }
+
+    fn second_mark(&self) -> SnapshotName {
+        SnapshotName {
+            volume: self.mark.volume.clone(),
+            snapshot: self.second_mark.clone(),
+        }
     }
 
     /// A volume may be renamed while it is in use, and a copy may take hours.

@@ -7,8 +7,8 @@ use std::process::{Child, Command, Stdio};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use stonework_control::{Role, VolumeView};
-use stonework_dev::Signal;
+use stonework_control::{Role, SnapshotState, VolumeView};
+use stonework_dev::{Shape, Signal};
 
 use crate::harness::{MIB, Region, Run, TestCluster, binary, eventually, tool};
 
@@ -117,7 +117,7 @@ fn images_come_back_as_they_went_in_and_stay_thin_with_no_gateway() {
     assert!(fs::metadata(cluster.path("thin")).unwrap().blocks() * 512 < 8 * MIB);
     let replaced = "chmod 640 out; volume export a out --overwrite; stat -c %a out";
     assert!(shell(&cluster, replaced).succeeds().ends_with("\n640\n"));
-    let piped = "volume export a - | volume import b - --create --size 41M --block-size 64K; volume export b out --overwrite";
+    let piped = "volume export a - | volume import b - --create --size 41M --block-size 64K --length $(stat -c %s in); volume export b out --overwrite";
     shell(
         &cluster,
         &format!("{piped}; truncate -s 41M in; cmp in out"),
@@ -226,7 +226,9 @@ fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
     let import_both_ways = |name: &str| {
         [
             format!("volume import {name} image --create"),
-            format!("cat image | volume import {name}-piped - --create --size 16M"),
+            format!(
+                "cat image | volume import {name}-piped - --create --size 16M --length $(stat -c %s image)"
+            ),
         ]
     };
     let disk = [&[0; 512][..], &random(2 * MIB - 512)].concat();
@@ -288,7 +290,7 @@ fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
             shell(&cluster, &line).succeeds();
         }
     }
-    let as_it_is = "qemu-img convert -O vpc -o subformat=fixed disk image; cat image | volume import vhd - --create --size 4M --raw";
+    let as_it_is = "qemu-img convert -O vpc -o subformat=fixed disk image; cat image | volume import vhd - --create --size 4M --raw --length unknown";
     shell(&cluster, as_it_is).succeeds();
 }
 
@@ -299,7 +301,7 @@ fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keep
     let begin = |volume: &str| {
         let mut import = start(
             &cluster,
-            &format!("volume import {volume} - --create --size 4M"),
+            &format!("volume import {volume} - --create --size 4M --length unknown"),
         );
         import.stdin.as_mut().unwrap().write_all(&data).unwrap();
         eventually("the import has begun", || is_attached(&cluster, volume));
@@ -448,27 +450,104 @@ fn an_import_into_an_existing_volume_is_undone_if_interrupted_and_outlasts_a_ren
     assert_eq!(cluster.admin().unwrap().list_snapshots("w").unwrap(), []);
 }
 
+/// Each round ends an import at a later one of its steps, which show in the volume's snapshots.
 #[test]
-fn an_import_that_is_interrupted_just_after_it_has_emptied_its_volume_leaves_that_marked() {
+fn an_overwrite_that_ends_at_any_step_leaves_the_old_image_or_a_volume_that_nobody_gets() {
     let cluster = TestCluster::up("--servers 6");
-    let (mut admin, data) = (cluster.admin().unwrap(), random(4 * MIB));
-    fs::write(cluster.path("in"), &data).unwrap();
-    shell(&cluster, "volume import v in --create --raw").succeeds();
+    let (mut admin, new) = (cluster.admin().unwrap(), random(4 * MIB));
+    fs::write(cluster.path("old"), random(4 * MIB)).unwrap();
+    shell(&cluster, "volume import v old --create --raw").succeeds();
 
-    let mut import = start(&cluster, "volume import v - --raw --overwrite");
-    let mut input = import.stdin.take().unwrap();
-    let feeder = std::thread::spawn(move || (input.write_all(&data[..3 * MIB as usize]), input));
-    // Without a pause, so that the import is still waiting for its mark.
-    while admin.list_snapshots("v").unwrap().is_empty() {
-        assert!(import.try_wait().unwrap().is_none());
+    for (steps, is_killed) in (1..=4).flat_map(|it| [(it, true), (it, false)]) {
+        let mut import = start(&cluster, "volume import v - --raw --overwrite");
+        let (mut input, head) = (
+            import.stdin.take().unwrap(),
+            new[..3 * MIB as usize].to_vec(),
+        );
+        let feeder = std::thread::spawn(move || (input.write_all(&head), input));
+        let mut seen = vec![Vec::new()];
+        while seen.len() <= steps && !feeder.is_finished() {
+            let marks = admin.list_snapshots("v").unwrap();
+            seen.push(Vec::from_iter(marks.iter().map(|it| it.state)));
+            seen.dedup();
+        }
+        let node = admin.show_volume("v").unwrap().attachments.remove(0).node;
+        if is_killed {
+            import.kill().and_then(|()| import.wait()).unwrap();
+            admin.remove_node(&node, true).unwrap();
+        } else {
+            interrupt(import);
+        }
+        drop(feeder.join());
+
+        let is_old_or_refused = "if volume export v out --overwrite 2>said; then cmp old out; else grep 'has not finished' said; fi";
+        shell(&cluster, is_old_or_refused).succeeds();
+
+        // The first mark comes before any change, so no moment is without a mark.
+        let mut first_mark = || {
+            let mut marks = admin.list_snapshots("v").unwrap().into_iter();
+            Some(marks.find(|it| it.name.ends_with(&node))?.state)
+        };
+        eventually("the mark is taken or gone", || {
+            matches!(first_mark(), None | Some(SnapshotState::Ready))
+        });
+        if first_mark().is_some() {
+            let back = format!(
+                r#""$0" snap rollback v@unfinished-{node}
+                for mark in $("$0" snap ls v | grep -o 'unfinished-import-[0-9a-f]*'); do "$0" snap rm v@$mark; done
+                volume export v - | cmp - old"#
+            );
+            shell(&cluster, &back).succeeds();
+        }
+        shell(&cluster, "volume import v old --overwrite --raw").succeeds();
+        assert_eq!(admin.list_snapshots("v").unwrap(), []);
     }
-    assert!(interrupt(import).contains("again, with --overwrite"));
-    drop(feeder.join());
+}
 
-    shell(&cluster, "volume attach v").fails_with("has not finished");
-    let again = "volume import v in --overwrite --raw; volume export v - | cmp - in";
-    shell(&cluster, again).succeeds();
-    assert_eq!(admin.list_snapshots("v").unwrap(), []);
+#[test]
+fn an_overwrite_needs_no_room_for_two_images() {
+    let shape = Shape {
+        servers: Some(6),
+        size: "1M".parse().ok(),
+        ..Shape::default()
+    };
+    let cluster = TestCluster::with_servers_configured(shape, "store.capacity_bytes = 67108864");
+    fs::write(cluster.path("old"), random(144 * MIB)).unwrap();
+    fs::write(cluster.path("new"), random(144 * MIB)).unwrap();
+    let line = "volume import v old --create --raw; volume import v new --overwrite --raw
+        volume export v - | cmp - new";
+    shell(&cluster, line).succeeds();
+    shell(&cluster, "volume import w old --create --raw").fails_with("full");
+}
+
+#[test]
+fn a_pipe_is_imported_only_if_something_shows_that_it_is_whole() {
+    let cluster = TestCluster::up("--servers 6");
+    let image = [b"LUKS\xba\xbe", &random(3 * MIB - 6)[..]].concat();
+    fs::write(cluster.path("in"), image).unwrap();
+    cluster.command("volume create v --size 3M").succeeds();
+
+    let cut = "head -c 2M in | volume import";
+    for (line, words) in [
+        (format!("{cut} v -"), "nothing shows"),
+        (format!("{cut} v - --raw"), "nothing shows"),
+        (format!("{cut} new - --create --size 3M"), "nothing shows"),
+        (format!("{cut} new - --create --length 3M"), "says 3145728"),
+        (format!("{cut} v - --length 1M"), "says 1048576"),
+        (format!("{cut} v - --length 4M"), "larger than v"),
+        ("volume import v in --length 2M".into(), "not 2097152"),
+        (format!("{cut} v - --overwrite"), "nothing shows"),
+        ("volume attach v".into(), "has not finished"),
+        ("volume show new".into(), "no volume named"),
+    ] {
+        shell(&cluster, &line).fails_with(words);
+    }
+
+    let whole = "cat in | volume import v - --overwrite; volume export v - | cmp - in
+        cat in | volume import stated - --create --length 3M; volume export stated - | cmp - in
+        cat in | volume import any - --create --size 4M --length unknown
+        truncate -s 4M in; volume export any - | cmp - in";
+    shell(&cluster, whole).succeeds();
 }
 
 #[test]
@@ -476,7 +555,7 @@ fn a_copy_that_stands_still_says_what_it_waits_for() {
     let cluster = TestCluster::up("--servers 6");
     let feed = "head -c 2M /dev/urandom
                 timeout 60 sh -c 'until grep -qs \"the copy waits\" said; do sleep 0.1; done'";
-    let line = format!("({feed}) | volume import v - --create --size 4M --raw 2>said");
+    let line = format!("({feed}) | volume import v - --create --size 4M --raw --length 2M 2>said");
     shell(&cluster, &line).succeeds();
 }
 
@@ -515,7 +594,7 @@ fn a_failed_import_deletes_no_volume_that_another_command_has_filled() {
 fn half_import(cluster: &TestCluster, volume: &str) -> Child {
     let mut import = start(
         cluster,
-        &format!("volume import {volume} - --create --size 4M --raw"),
+        &format!("volume import {volume} - --create --size 4M --raw --length unknown"),
     );
     // More than a pipe holds, so the import is copying when this returns.
     let input = import.stdin.as_mut().unwrap();

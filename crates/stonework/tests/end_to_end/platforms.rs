@@ -45,7 +45,7 @@ fn a_tenant_is_told_what_is_in_the_way_and_has_its_limits_on_every_volume() {
     let api = cluster.tenant("t", "--quota 1G --iops 500");
     let line = r#"volume create t:made --size 1000000000; "$0" snap create vol0@1
         volume clone vol0@1 t:cloned; volume create given --size 1M --iops 9000; volume rename given t:given
-        head -c 4096 /dev/zero | volume import t:imported - --create --size 1M"#;
+        head -c 4096 /dev/zero | volume import t:imported - --create --size 1M --length 4K"#;
     shell(&cluster, line).succeeds();
     for name in ["made", "cloned", "given", "imported"] {
         let volume = api.ask(&format!("GET /volumes/t:{name}")).is(200);

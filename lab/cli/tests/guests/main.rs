@@ -157,7 +157,7 @@ fn a_hostile_guest_reaches_the_gateway_and_cannot_find_read_or_write_its_neighbo
     let site = Site::with_init("hostile-init");
     let [neighbour, leaked] = ["other-tenant", "leaked"].map(|volume| {
         site.run(&format!(
-            "printf '%-4096s' 'the secret in {volume}' | stonework volume import {volume} - --create --size 4M"
+            "printf '%-4096s' 'the secret in {volume}' | stonework volume import {volume} - --create --size 4M --length 4K"
         ));
         site.run(&format!("stonework volume attach {volume} --node gateway-0")).trim().to_owned()
     });

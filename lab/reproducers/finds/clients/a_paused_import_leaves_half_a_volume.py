@@ -16,7 +16,7 @@ from rig import Cluster, M, say
 
 def main():
     with Cluster(gateways=0) as c:
-        command = ["stonework", "volume", "import", "v", "-", "--create", "--size", "64M"]
+        command = ["stonework", "volume", "import", "v", "-", "--create", "--size", "64M", "--length", "unknown"]
         process = c.p["import"] = subprocess.Popen(command, stdin=subprocess.PIPE, env=c.env(), bufsize=0)
         process.stdin.write(bytes(4096) + os.urandom(8 * M))
         time.sleep(1)

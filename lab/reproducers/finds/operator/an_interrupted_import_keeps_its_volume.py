@@ -16,7 +16,7 @@ PAUSED = ["s0", "s1", "s2", "s3"]
 
 def play():
     with Site() as c:
-        command = ["stonework", "volume", "import", "v", "-", "--create", "--size", "16M", "--raw"]
+        command = ["stonework", "volume", "import", "v", "-", "--create", "--size", "16M", "--raw", "--length", "8M"]
         copy = c.p["import"] = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, env=c.env())
         names = lambda: [it["name"] for it in c.ask("volume", "list")]
         copy.stdin.write(pattern(0, 4 * M) + bytes(4 * M))

@@ -15,7 +15,7 @@ from suspects_kit import IS_CONTROL, Site, block, main
 
 def case():
     with Site(capacity=[128 * M] * 6) as c:
-        command = ["stonework", "volume", "import", "web", "-", "--create", "--size", "8M"]
+        command = ["stonework", "volume", "import", "web", "-", "--create", "--size", "8M", "--length", "4M"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, env=c.env()) as importer:
             importer.stdin.write(block("data", 4 * M))
             importer.stdin.flush()
