@@ -1,6 +1,7 @@
 //! Servers that start on blank or old disks, and then get their true ones back.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_control::message::AdminRequest;
 use stonework_control::{Health, RefusalKind};
@@ -41,8 +42,17 @@ fn stop_rebuilds(world: &mut World) {
 /// Overwrites the first mebibyte with twos while `meanwhile` happens, and puts the disks back. Another host must then
 /// read the twos, or the ones if the write was never acknowledged.
 fn write_and_put_back(
+    world: World,
+    meanwhile: impl FnOnce(&mut World) -> Vec<(usize, Rc<Memory>)>,
+) {
+    write_and_put_back_with(world, meanwhile, |_| {});
+}
+
+/// The same, with what an admin does once the disks are back.
+fn write_and_put_back_with(
     mut world: World,
     meanwhile: impl FnOnce(&mut World) -> Vec<(usize, Rc<Memory>)>,
+    admin: impl FnOnce(&mut World),
 ) {
     let (offset, data) = (0, vec![2; MIB as usize].into());
     let write = world.request(A, "v", Request::Write { offset, data });
@@ -55,6 +65,7 @@ fn write_and_put_back(
     }
     (world.servers.iter_mut()).for_each(|it| it.is_deaf = false);
     world.run(10 * SECOND);
+    admin(&mut world);
     world.attach(B, "v", true).unwrap();
     world.start_holder(B, "v");
     let length = MIB as _;
@@ -278,4 +289,103 @@ fn an_admins_word_covers_only_the_run_that_is_kept_out() {
     world.start(1);
     world.run(10 * SECOND);
     assert!(!world.is_admitted(1));
+}
+
+/// After the manager's back-up, three servers may `leave` disks behind. They start on those beside the restored manager,
+/// which the three others reach after `delay`.
+fn restore_beside_old_disks(
+    leave: fn(&mut World, usize) -> Option<Rc<Memory>>,
+    delay: Duration,
+    is_host_down: bool,
+) {
+    let (mut world, _) = with_old_copies();
+    let backup = world.manager.copy();
+    let old = [0, 1, 2].map(|index| leave(&mut world, index));
+    for _ in 0..3 {
+        world.fill(A, "v", 4, 1).unwrap();
+        world.commit(A, "v");
+    }
+    world.run(10 * SECOND);
+
+    if is_host_down {
+        world.kill_host(A);
+    }
+    (0..3).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, Provenance::Backup);
+    (3..6).for_each(|index| world.delay_first_report(index, delay));
+    world.run(2 * SECOND);
+    let mut disks = Vec::new();
+    for (index, old) in old.into_iter().enumerate() {
+        match old {
+            Some(old) => disks.push(swap(&mut world, index, old)),
+            None => world.start(index),
+        }
+    }
+    world.run(20 * SECOND);
+    world.vouch_for("manager");
+    if world.resume(false).is_err() {
+        // Too few servers are admitted to take a write.
+        return assert!(!disks.is_empty() && !(0..3).all(|it| world.is_admitted(it)));
+    }
+
+    world.hosts[A].is_cut_off = false;
+    world.attach(A, "v", true).unwrap();
+    world.open(A, "v");
+    let meanwhile = |world: &mut World| {
+        world.run(10 * SECOND);
+        disks
+    };
+    write_and_put_back_with(world, meanwhile, World::accept_disks);
+}
+
+fn replace_disk(world: &mut World, index: usize) -> Option<Rc<Memory>> {
+    let (_, former) = unmount(world, index);
+    world.run(10 * SECOND);
+    Some(former)
+}
+
+fn copy_disk(world: &mut World, index: usize) -> Option<Rc<Memory>> {
+    Some(world.servers[index].disk.after_crash(0).into())
+}
+
+#[test]
+fn a_restored_manager_admits_true_disks_that_start_beside_it() {
+    for is_host_down in [false, true] {
+        restore_beside_old_disks(|_, _| None, Duration::ZERO, is_host_down);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a promise is broken: Lost")]
+fn a_restored_manager_keeps_out_disks_that_were_replaced_after_its_back_up() {
+    restore_beside_old_disks(replace_disk, Duration::ZERO, true);
+}
+
+#[test]
+#[should_panic(expected = "a promise is broken: Lost")]
+fn a_restored_manager_keeps_out_copies_that_a_host_has_shown_the_newest_record() {
+    restore_beside_old_disks(copy_disk, Duration::ZERO, false);
+}
+
+#[test]
+#[should_panic(expected = "a promise is broken: Lost")]
+fn a_restored_manager_keeps_out_old_disks_that_report_before_the_true_ones() {
+    restore_beside_old_disks(replace_disk, 8 * SECOND, true);
+}
+
+/// They lack as many records as old disks would.
+#[test]
+fn true_disks_that_have_missed_commits_need_no_admins_word_after_a_restore() {
+    let (mut world, _) = with_old_copies();
+    let backup = world.manager.copy();
+    (0..2).for_each(|index| world.kill(index));
+    for name in ["v@a", "v@b", "v@c"] {
+        world.snap(name);
+    }
+    world.kill_host(A);
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run(2 * SECOND);
+    (0..2).for_each(|index| world.start(index));
+    world.run(20 * SECOND);
+    assert!((0..6).all(|index| world.is_admitted(index)));
 }
