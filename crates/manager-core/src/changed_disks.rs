@@ -27,18 +27,35 @@ use crate::promises::Promises;
 use crate::registry::{Registry, members};
 use crate::requests::servers::find_all;
 
+/// Whether a server starts during a recovery with a record that is too old for it to have voted on the last commit.
+pub(crate) fn is_behind(
+    registry: &Registry,
+    server: ServerId,
+    report: &MemberReport,
+    listing: &crate::listing::Listing,
+) -> bool {
+    let lacks_commit = |id| {
+        let own = listing.volumes.get(&id).map(|it| it.revision);
+        own.is_some_and(|it| it + 1 < registry.volume(id).view.stamped_since.0)
+    };
+    !registry.is_current()
+        && !report.is_admitted
+        && registry.servers[&server].standing.is_new_run(report)
+        && registry.volumes_on(server).into_iter().any(lacks_commit)
+}
+
 /// Refuses the report if its disk is to be kept out.
 pub(crate) fn check(
     registry: &Registry,
     liveness: &mut Liveness,
     server: ServerId,
-    report: &MemberReport,
+    (report, is_behind): (&MemberReport, bool),
 ) -> Result<(), Refusal> {
     mutant!(admits_old_disks => if report.position > 0 { return Ok(()); });
     let entry = &registry.servers[&server];
     // A lost manager may have admitted this run, which nobody can take back.
     if report.is_admitted
-        || !entry.has_changed_disk && !entry.standing.is_other_disk(report)
+        || !is_behind && !entry.has_changed_disk && !entry.standing.is_other_disk(report)
         || liveness[server].has_accepted_disk(report)
         || has_room(registry, liveness, server)
     {

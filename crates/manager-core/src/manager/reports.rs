@@ -90,7 +90,9 @@ impl Manager {
         (self.recovery).handle_promise(&mut self.registry, &mut self.records, server, promised);
         self.dispatch_events();
         self.check_run_is_alive(link, server, &report.member)?;
-        changed_disks::check(&self.registry, &mut self.liveness, server, &report.member)?;
+        let is_behind = changed_disks::is_behind(&self.registry, server, &report.member, &listing);
+        let disk = (&report.member, is_behind);
+        changed_disks::check(&self.registry, &mut self.liveness, server, disk)?;
         if report.member.position == 0 {
             (self.recovery.promises).check_term_is_known(&self.registry, &self.liveness, server)?;
         }
@@ -106,7 +108,7 @@ impl Manager {
         let entry = &self.registry.servers[&server];
         let before = entry.last_seat(server);
         // A new server's first disk takes the place of none.
-        let has_changed_disk = entry.standing.is_other_disk(&report.member)
+        let has_changed_disk = (is_behind || entry.standing.is_other_disk(&report.member))
             && (before.start.0 > 0
                 || self.registry.is_named(server)
                 || !self.registry.is_current());
