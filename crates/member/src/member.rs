@@ -58,6 +58,8 @@ struct State {
     /// Those that the member must keep, and those of which it has something left.
     shares: RefCell<BTreeMap<(VolumeId, GroupId), Rc<Share>>>,
     summaries: RefCell<Summaries>,
+    /// The revisions with which this run began, of the volumes that have changed before its admission.
+    first_revisions: RefCell<BTreeMap<VolumeId, u64>>,
     ballots: Ballots,
     delay: Delay,
     /// Whether the disk was in doubt when they were last brought up to date.
@@ -76,6 +78,7 @@ impl Member {
             logs: RefCell::default(),
             shares: RefCell::default(),
             summaries: RefCell::default(),
+            first_revisions: RefCell::default(),
             ballots: Ballots::default(),
             delay: Delay::new(context),
             was_in_doubt: Cell::default(),
@@ -124,6 +127,10 @@ impl Member {
             self.0.assert_summaries_are_current();
         }
         (report.volumes).extend(self.0.summaries.borrow().statuses().cloned());
+        for status in report.volumes.iter_mut().filter(|_| !report.is_admitted) {
+            let first = self.0.first_revisions.borrow().get(&status.volume).copied();
+            status.revision = first.unwrap_or(status.revision);
+        }
         Some(report)
     }
 
@@ -647,6 +654,10 @@ impl State {
         }
         if let Some(old) = self.host.records.volume(record.id) {
             self.host.grants.follow(&old, &record);
+            if !self.host.standing.is_admitted() {
+                let mut first = self.first_revisions.borrow_mut();
+                first.entry(old.id).or_insert(old.revision);
+            }
         }
         let obsolete = (self.logs.borrow_mut().entry(record.id))
             .or_insert_with(|| Log::new(&record))
